@@ -20,6 +20,7 @@ namespace freezeframe::import_command {
 namespace {
 
 using formats::DateOrder;
+using formats::StatCovers;
 using formats::TimeUnit;
 namespace iec61850 = formats::iec61850;
 
@@ -28,6 +29,8 @@ const std::map<std::string, DateOrder> date_orders{
 const std::map<std::string, TimeUnit> time_units{
     {"s", TimeUnit::s},   {"ms", TimeUnit::ms},       {"us", TimeUnit::us},
     {"ns", TimeUnit::ns}, {"ticks", TimeUnit::ticks}, {"serial", TimeUnit::serial}};
+const std::map<std::string, StatCovers> stat_covers{{"row", StatCovers::row},
+                                                    {"pmu", StatCovers::pmu}};
 
 struct Arguments {
   std::string cluster;
@@ -39,6 +42,8 @@ struct Arguments {
   std::string separator;
   std::string date_order;
   std::string time_unit;
+  std::string stat_covers;
+  std::vector<std::string> angles;
   std::string scl;
   std::string clock_error;
   bool amend = false;
@@ -100,6 +105,8 @@ Result<formats::FileOptions> file_options(const Arguments& arguments) {
   }
   if (!arguments.date_order.empty()) options.date_order = date_orders.at(arguments.date_order);
   if (!arguments.time_unit.empty()) options.time_unit = time_units.at(arguments.time_unit);
+  if (!arguments.stat_covers.empty()) options.stat_covers = stat_covers.at(arguments.stat_covers);
+  options.angles = TRY(parse_angle_settings(arguments.angles));
   if (options.time_columns.size() > 2)
     return fail(ErrorCode::usage, "--time takes one or two columns");
   return options;
@@ -224,6 +231,12 @@ void add_csv_options(CLI::App& app, Arguments& arguments) {
   add("--start", arguments.start, "T", "What the times count from, if not 1970");
   add("--time-base", file.time_base, "N", "Counts in a second, of a column of fractions")
       ->check(CLI::Range(1U, UINT32_MAX).description(""));
+  add("--fraction-digits", file.fraction_digits, "N",
+      "Fractions of a second have N decimals, less their leading zeros; 0 if they lack none")
+      ->check(CLI::Range(0U, 9U).description(""));
+  add("--stat-covers", arguments.stat_covers, "WHAT",
+      "A STAT marks its whole row, or only the columns with its PMU's name")
+      ->check(CLI::IsMember(stat_covers));
   add("--separator", arguments.separator, "CHAR", "Between cells");
   add("--decimal", file.decimal_mark, "MARK", "The decimal mark")->check(CLI::IsMember({".", ","}));
   add("--sensor-column", file.sensor_columns, "COLUMN", "Names each row's sensor");
@@ -263,6 +276,14 @@ Action define(CLI::App& app) {
                  "Rows a second, or 0 for none, if not as they show")
       ->type_name("N")
       ->excludes(amend);
+  app.add_option("--angle", arguments->angles,
+                 "Whether a channel, or each that a glob matches, is an angle: deg, rad or none")
+      ->type_name("CHANNEL=UNIT")
+      ->allow_extra_args(false);
+  app.add_flag(
+         "--no-backlog", arguments->import.no_backlog,
+         "No gateway will send the records of a gap in which a corrected clock is still unheard")
+      ->needs(amend);
   app.add_flag("--same-units", arguments->import.same_units,
                "Values are in their sensor's units, where only one of the two states any")
       ->needs(amend);

@@ -205,7 +205,10 @@ class Store:
         options = options.with_aliases(_aliases(aliases))
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
-        return read_summary(source, span, points, _step(every), options)
+        summary = read_summary(source, span, points, _step(every), options)
+        if notice := source.reader.rollup_notice(*span, options):
+            warnings.warn(notice, stacklevel=3)
+        return summary
 
     @_following_the_name
     def events(
@@ -347,7 +350,8 @@ class Store:
 
     def import_table(
         self, table: Any, *, dataset: str, time: str = "time", sensor: str | None = None,
-        tz: str | None = None, keep_open: bool = False, rate: float | None = None
+        tz: str | None = None, keep_open: bool = False, rate: float | None = None,
+        angles: Mapping[str, str] | None = None, stat_covers: str | None = None
     ) -> int:
         """Loads a pandas or Arrow table, or a Parquet file, into an archive. Gives the row count.
 
@@ -356,13 +360,15 @@ class Store:
         column of sensor names, or else the one sensor; by default that is the column "sensor", or
         else the dataset's name. The other columns are channels. `rate` is the sensors' rows a
         second, or 0 for none; by default the rows show it. The archive is created if need be, and
-        finished unless `keep_open`.
+        finished unless `keep_open`. `angles` maps a column or a glob to "deg", "rad" or "none", as
+        `import --angle` does, and `stat_covers` is "row" or "pmu", as for `import --stat-covers`.
         """
         sensors = split_by_sensor(table, time, sensor, dataset, tz, self._zone,
                                   _native.Namesakes(self._cluster, dataset).units)
         named = [records.name for records in sensors] == [sensor]
+        settings = [f"{column}={unit}" for column, unit in (angles or {}).items()]
         for note in _native.import_records(self._cluster, dataset, sensors, keep_open, named,
-                                           rate):
+                                           rate, settings, stat_covers):
             warnings.warn(note, stacklevel=2)
         return sum(len(records.times) for records in sensors)
 

@@ -24,7 +24,9 @@ std::vector<T> copy_of(const py::buffer& buffer) {
 // Gives the notes. `one_source` is the caller's word that the rows are all of one.
 std::vector<std::string> import_records(const std::string& cluster, const std::string& dataset,
                                         const std::vector<SensorRecords>& sensors, bool keep_open,
-                                        bool one_source, std::optional<double> rate) {
+                                        bool one_source, std::optional<double> rate,
+                                        const std::vector<std::string>& angles,
+                                        const std::optional<std::string>& stat_covers) {
   std::vector<formats::Recording> recordings;
   recordings.reserve(sensors.size());
   for (const auto& [name, channels, units, times, values, stamps, flags] : sensors) {
@@ -49,7 +51,15 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
                   "their source, or a name of your own if they have only one",
                   channel->name);
     }
-    TRY(formats::apply_headings(recordings, namesakes, notes));
+    formats::FileOptions options{.angles = TRY(parse_angle_settings(angles)),
+                                 .namesakes = namesakes};
+    if (stat_covers) {
+      if (*stat_covers != "row" && *stat_covers != "pmu")
+        return fail(ErrorCode::usage, "stat_covers is 'row' or 'pmu'");
+      options.stat_covers =
+          *stat_covers == "row" ? formats::StatCovers::row : formats::StatCovers::pmu;
+    }
+    TRY(formats::apply_headings(recordings, options, notes));
     return import_recordings(cluster, std::move(recordings),
                              {.dataset = dataset, .keep_open = keep_open, .rate = rate});
   });

@@ -9,6 +9,7 @@
 #include "formats/iec61850/scl.h"
 #include "freezeframe/catalog.h"
 #include "text/time_text.h"
+#include "wire/angle_setting.h"
 
 namespace freezeframe::formats {
 
@@ -16,6 +17,9 @@ enum class DateOrder { dmy, mdy, ymd };
 
 // `ticks` are 100 ns since year 1, and `serial` is a spreadsheet's days since 1900.
 enum class TimeUnit { s, ms, us, ns, ticks, serial };
+
+// What a STAT marks as bad: all of its row, or only the columns that bear its PMU's name.
+enum class StatCovers { row, pmu };
 
 // The sensors of this name that the cluster has, the likeliest first.
 using Namesakes = std::function<std::vector<Sensor>(const std::string& name)>;
@@ -26,6 +30,7 @@ struct FileOptions {
   std::string encoding;      // UTF-8 if empty, unless a byte-order mark says otherwise.
   // Of a capture: frames that may follow a change are those of the configuration before them.
   bool same_config = false;
+  std::vector<AngleSetting> angles;  // A capture has no use for them.
 
   // ---- Captures of IEC 61850 only ----
 
@@ -47,6 +52,10 @@ struct FileOptions {
   std::vector<std::string> sensor_columns;
   std::vector<std::string> text_columns;
   std::vector<std::string> skipped_columns;
+  // Fractions of a second have this many decimals, less their leading zeros. With zero they are
+  // read as they stand, whatever the order of the rows suggests.
+  std::optional<unsigned> fraction_digits;
+  std::optional<StatCovers> stat_covers;
 
   Namesakes namesakes;  // CSV that a read printed takes its types from one of them.
 

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/fail.h"
+#include "formats/angle_channels.h"
 #include "formats/c37/capture.h"
 #include "formats/characters.h"
 #include "formats/comtrade/comtrade.h"
@@ -165,7 +166,9 @@ std::vector<std::string_view> FileOptions::flags() const {
                                        {"--date-order", date_order.has_value()},
                                        {"--sensor-column", !sensor_columns.empty()},
                                        {"--text", !text_columns.empty()},
-                                       {"--skip", !skipped_columns.empty()}}) {
+                                       {"--skip", !skipped_columns.empty()},
+                                       {"--fraction-digits", fraction_digits.has_value()},
+                                       {"--stat-covers", stat_covers.has_value()}}) {
     if (is_given) given.emplace_back(flag);
   }
   return given;
@@ -193,6 +196,7 @@ Result<Contents> read_file(const fs::path& path, const FileOptions& options) {
   if (std::ranges::any_of(contents->recordings, has_garbled_name) &&
       std::ranges::count(contents->notes, garbled_note) == 0)
     contents->notes.emplace_back(garbled_note);
+  settle_angles(contents->recordings, options.angles, contents->notes);
   for (const std::string_view flag : options.flags()) {
     if (std::ranges::count(contents->flags_used, flag) > 0) continue;
     contents->notes.push_back(fmt::format(

@@ -180,7 +180,8 @@ Recording Recording::select(std::span<const std::uint32_t> rows) const {
           station,
           as_counts,
           capture,
-          listed_as};
+          listed_as,
+          split_from};
 }
 
 ByteSpan Recording::values_of(std::size_t row) const {

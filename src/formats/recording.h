@@ -49,6 +49,8 @@ struct Recording {
   CaptureFacts capture;
   // Its name in a table's column of sensors, if --sensor can only put a prefix before that.
   std::string listed_as;
+  // If it has only some columns of a table of several PMUs: the sensor that the whole would be.
+  std::string split_from;
 
   std::size_t size() const { return times.size(); }
   std::size_t row_size() const { return size_of(layout_of(sensor.channels)); }

@@ -11,6 +11,7 @@
 #include "formats/rates.h"
 #include "freezeframe/reader.h"
 #include "import/captured_names.h"
+#include "import/coarse_times.h"
 #include "import/hearsay.h"
 #include "import/rows_by_time.h"
 #include "import/side_writers.h"
@@ -115,12 +116,9 @@ struct Cursor {
   // A record that is so near would have kept the row out, had it come first. A little under half a
   // period is the same for every row of a series, though rounding makes its steps uneven.
   Duration tolerance() const {
-    const Duration least = same_report_within + tolerance_unit;
-    Duration within = clock.is_series && clock.period > 0s ? clock.same_within * 9 / 10 : least;
-    // A time that was cut may lie just after the report before its own.
-    if (const Duration period = 2 * clock.same_within;
-        clock.cuts || period % by_time.unit() != 0ns || clock.period % by_time.unit() != 0ns)
-      within = std::min(within, std::max(period - by_time.unit(), least));
+    const Duration within = clock.is_series && clock.period > 0s
+                                ? clock.same_within * 9 / 10
+                                : same_report_within + tolerance_unit;
     return std::min(by_time.room_around(row) / 2, within);
   }
 
@@ -286,6 +284,7 @@ class Amendment {
   Result<> survey(Recording& recording) {
     TRY(check_name_was_not_anothers(recording));
     TRY(check_prefix_is_meant(recording));
+    TRY(check_split_is_new(recording, dataset()));
     formats::sort_by_time(recording);
     const std::string name = recording.sensor.name;
     const auto mismatch = [&](const Error& error) {
@@ -320,7 +319,11 @@ class Amendment {
     const Result<> kept = finder_->check_is_kept(first, last);
     if (!kept) return fail(kept.error().code, "{}: {}", recording.origin, kept.error().message);
     TRY(check_is_not_saved_elsewhere(recording));
-    if (known != nullptr) TRY(check_clock(recording, *known, last));
+    if (known != nullptr) {
+      TRY(check_clock(recording, *known, last));
+      TRY(check_gap_has_ended(recording, *known, last));
+      TRY(check_times_are_fine(recording, *known, last));
+    }
     report_.parts.push_back({name, recording.origin, recording.sensor.channels.size(),
                              recording.size(), formats::count_shared_times(recording), first,
                              last});
@@ -328,9 +331,12 @@ class Amendment {
     return {};
   }
 
+  double rate_of(const Recording& recording, const Sensor& sensor) const {
+    return dataset().as_of(recording.stamp_of(recording.size() - 1)).find(sensor.id)->timing.rate;
+  }
+
   FileClock clock_of(const Recording& recording, const Sensor& sensor) const {
-    const Dataset then = dataset().as_of(recording.stamp_of(recording.size() - 1));
-    const double rate = then.find(sensor.id)->timing.rate;
+    const double rate = rate_of(recording, sensor);
     double own_rate = recording.sensor.timing.rate;
     if (own_rate == 0 && !recording.capture.heard &&
         recording.size() >= formats::rows_that_show_a_rate)
@@ -397,6 +403,59 @@ class Amendment {
                 "amendment cannot be undone: give --true-times if the file has a right clock's "
                 "times. If it has that sensor's, await its gateway's backlog, or load an archive",
                 recording.origin, sensor.name, describe_duration(correction));
+  }
+
+  // Nothing shows how far a corrected clock has drifted until it is heard again. If that is too
+  // far, the rows would stay beside its backlog for ever. A spool is that backlog itself.
+  Result<> check_gap_has_ended(const Recording& recording, const Sensor& sensor, Instant last) {
+    if (options_.no_backlog || !recording.stamps.empty()) return {};
+    const std::optional<OwnRecord> latest = TRY(finder_->latest_own_record(sensor.id));
+    if (sensor.timing.clock != ClockKind::tracked && !options_.true_times &&
+        !(latest && latest->is_corrected))
+      return {};
+    if (latest &&
+        (options_.true_times ? latest->stamp >= last
+                             : latest->time + same_report_within >= recording.times.back())) {
+      if (options_.true_times && TRY(is_off_by_a_report(recording, sensor)))
+        note_backlog_would_double(recording, "they have another clock's times");
+      return {};
+    }
+    return fail(
+        ErrorCode::invalid,
+        "{}: the clock of sensor '{}' is corrected, and it has not been heard since these "
+        "rows, so its backlog could be shown beside them. An amendment cannot be undone: "
+        "wait until the sensor is heard again, or give --no-backlog if no gateway will send "
+        "the records of this gap",
+        recording.origin, sensor.name);
+  }
+
+  // A row stands for a report only if rounding cannot have moved it towards another.
+  Result<> check_times_are_fine(const Recording& recording, const Sensor& sensor, Instant last) {
+    const Duration unit = RowsByTime(recording).unit();
+    if (unit <= same_report_within || !recording.stamps.empty() || recording.capture.is_captured)
+      return {};
+    const std::optional<OwnRecord> own =
+        options_.true_times ? std::nullopt : TRY(finder_->own_record_by(sensor.id, last));
+    const std::optional<SensorTime> report = own ? std::optional(own->time) : std::nullopt;
+    const double rate = rate_of(recording, sensor);
+    const Duration rounding = rounding_of_reports(recording, unit, rate, report);
+    if (rate > 0 && rounding > period_of(rate) * 2 / 5) {
+      return fail(ErrorCode::invalid,
+                  "{}: its times are in units of {}, which is too coarse to tell apart the reports "
+                  "of sensor '{}', {:.6g} a second, so some could be shown twice. An amendment "
+                  "cannot be undone: save the file with finer times, or load an archive",
+                  recording.origin, describe_duration(unit), sensor.name, rate);
+    }
+    const bool is_series = rate > 0 && clock_of(recording, sensor).is_series;
+    if (!options_.no_backlog && rounding > (is_series ? tolerance_max : same_report_within))
+      note_backlog_would_double(recording, "their times are coarser than its own");
+    return {};
+  }
+
+  void note_backlog_would_double(const Recording& recording, std::string_view why) {
+    report_.notes.push_back(fmt::format(
+        "{}: if a backlog of '{}' comes later, it may be shown beside these rows, since {}",
+        recording.origin, recording.sensor.name, why));
   }
 
   void keep_facts(const Recording& recording, const Sensor* known) {

@@ -153,6 +153,7 @@ class Import {
         input.recordings.clear();
     }
     TRY(add_silences(publishers, existing));
+    publishers.note_unsettled(existing, report_.notes);
     if (sensors_.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
     for (auto& [sensor, paces] : paces_) tag_paces(sensors_[sensor], std::move(paces));
     std::ranges::copy(guesses_, std::back_inserter(report_.notes));
@@ -219,6 +220,7 @@ class Import {
   }
 
   Result<> survey(Recording recording, const Dataset* existing, Input& input) {
+    if (existing != nullptr) TRY(check_split_is_new(recording, *existing));
     const std::size_t sensor = TRY(merge_sensor(recording, existing));
     ImportReport::Part shown{
         recording.sensor.name, recording.origin, recording.sensor.channels.size(), 0, 0,

@@ -22,6 +22,8 @@ struct ImportOptions {
   bool same_units = false;
   // Of an amendment: the user has said that the times are right, though a sensor's clock is not.
   bool true_times = false;
+  // Of an amendment: the user has said that no gateway will send the records that are missing.
+  bool no_backlog = false;
   // Of an archive's sensors, in place of what their files state or show. Zero is no rate.
   std::optional<double> rate;
 
@@ -59,6 +61,10 @@ constexpr const char* unnamed_origin = "the table";
 
 // Reads it, and checks each recording by itself.
 Result<formats::Contents> load_checked(const ImportSource& source);
+
+// Fails if the table's PMUs would become new sensors, though the dataset has the whole table as
+// one.
+Result<> check_split_is_new(const formats::Recording& recording, const Dataset& dataset);
 
 // Blocks. Every input is read and checked before the cluster is changed, so a bad one leaves the
 // archive as it was. After any other failure, the same call again completes the import. Fails with

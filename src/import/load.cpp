@@ -40,6 +40,19 @@ Result<> check(const Recording& recording) {
 
 }  // namespace
 
+Result<> check_split_is_new(const Recording& recording, const Dataset& dataset) {
+  const Sensor* whole = dataset.find(recording.split_from);
+  if (whole == nullptr || dataset.find(recording.sensor.name) != nullptr ||
+      std::ranges::count(whole->schema->channels, recording.sensor.channels.front().name,
+                         &Channel::name) == 0)
+    return {};
+  return fail(ErrorCode::invalid,
+              "{}: each of its PMUs would be a new sensor, such as '{}', but sensor '{}' has their "
+              "columns already. Give --stat-covers row to add to that sensor, in which one PMU's "
+              "STAT marks the values of all, or import into a new archive",
+              recording.origin, recording.sensor.name, whole->name);
+}
+
 Result<formats::Contents> load_checked(const ImportSource& source) {
   formats::Contents contents = TRY(source());
   for (Recording& recording : contents.recordings) {

@@ -1,5 +1,7 @@
 #include "import/silent_publishers.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "formats/iec61850/stream.h"
@@ -8,8 +10,14 @@ namespace freezeframe {
 
 void SilentPublishers::add(const formats::Contents& contents) {
   Part part;
+  Capture capture{.first = SensorTime::max()};
   for (const formats::Recording& recording : contents.recordings) {
     const formats::CaptureFacts& facts = recording.capture;
+    if (facts.is_captured && recording.size() > 0) {
+      capture.origin = recording.origin;
+      capture.first = std::min(capture.first, facts.heard ? facts.span.first : recording.times[0]);
+      capture.sensors.insert(recording.sensor.name);
+    }
     if (!facts.heard || recording.size() == 0) continue;
     part.first = facts.span.first;
     part.last = facts.span.second;
@@ -21,6 +29,7 @@ void SilentPublishers::add(const formats::Contents& contents) {
         {parts_.size(),
          {std::max(facts.heard->second, recording.times[last]), recording.select({&last, 1})}});
   }
+  if (!capture.sensors.empty()) captures_.push_back(std::move(capture));
   if (!part.publishers.empty()) parts_.push_back(std::move(part));
 }
 
@@ -60,6 +69,45 @@ std::vector<SilentPublishers::Silence> SilentPublishers::find() const {
                  status::silent | status::observed};
   }
   return found;
+}
+
+void SilentPublishers::note_unsettled(const Dataset* archive,
+                                      std::vector<std::string>& notes) const {
+  const auto note = [&](const std::string& start, const std::set<std::string>& names) {
+    if (names.empty()) return;
+    notes.push_back(fmt::format(
+        "{}: '{}'. If one fell silent between two captures, its last state still reads as good. "
+        "To have that marked, join the captures with `mergecap`, and import them into a new "
+        "archive",
+        start, fmt::join(names, "', '")));
+  };
+  std::set<std::string> archived;
+  SensorTime archived_until = SensorTime::min();
+  for (std::size_t id = 0; archive != nullptr && id < archive->sensors.size(); ++id) {
+    const Sensor& sensor = archive->sensors[id];
+    const auto imported = archive->imports.find(sensor.id);
+    if (formats::tag_in(sensor.tags, "protocol") == "goose") archived.insert(sensor.name);
+    if (imported == archive->imports.end()) continue;
+    for (const ImportedRows& rows : imported->second)
+      archived_until = std::max(archived_until, rows.last);
+  }
+  for (const Capture& capture : captures_) {
+    std::set<std::string> lacked = archived;
+    // With no publisher in common, nothing shows whether two captures are of one network.
+    for (const Awaited& awaited : awaited_) {
+      if (capture.first >= awaited.silence.heard_until && !overdue_at(awaited))
+        lacked.insert(awaited.silence.row.sensor.name);
+    }
+    std::erase_if(lacked, [&](const std::string& name) { return capture.sensors.contains(name); });
+    note(capture.origin + ": it lacks GOOSE publishers that the archive has", lacked);
+  }
+  std::set<std::string> added;
+  for (const Awaited& awaited : awaited_) {
+    const std::string& name = awaited.silence.row.sensor.name;
+    if (!archived.contains(name) && archived_until > awaited.silence.heard_until)
+      added.insert(name);
+  }
+  note("the archive has later rows already, but none of these GOOSE publishers", added);
 }
 
 }  // namespace freezeframe

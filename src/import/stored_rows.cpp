@@ -63,7 +63,7 @@ void StampShifts::add(Duration shift) {
 class StoredRowFinder::Search {
  public:
   Search(StoredRowFinder& finder, const Recording& recording, const RowsByTime& by_time,
-         SensorId sensor, FileClock& clock)
+         SensorId sensor, FileClock clock)
       : finder_(finder),
         recording_(recording),
         by_time_(by_time),
@@ -76,8 +76,7 @@ class StoredRowFinder::Search {
     options_.with_late = true;
   }
 
-  // Empty if the records showed a greater correction than the pass had allowed for, or that the
-  // file cuts its times.
+  // Empty if the records showed a greater correction than the pass had allowed for.
   Result<std::optional<StoredRows>> run() {
     const Duration margin = finder_.dataset_.max_skew;
     const Duration reach = margin + (recording_.capture.heard ? same_state_within : longest_step());
@@ -96,7 +95,6 @@ class StoredRowFinder::Search {
     }
     if (corrections_.least < allowed.least || corrections_.greatest > allowed.greatest)
       return std::nullopt;
-    if (signs_of_cutting_ > 1 && !std::exchange(clock_.cuts, true)) return std::nullopt;
     leave_out_the_unseen();
     rows_.follow_records = changes_shared_ > rows_.differing;
     return std::move(rows_);
@@ -184,21 +182,10 @@ class StoredRowFinder::Search {
         (clock_.period > 0s ||
          is_amendment({records.sensor[row], records.session[row], records.seq[row]}));
     for (const std::size_t own :
-         by_time_.of_report(as_in_the_file(records.time[row]), records.flags[row],
-                            records.values_of(row), within, by_time_.rounding(), are_series)) {
+         by_time_.of_report(records.time[row], records.flags[row], records.values_of(row), within,
+                            by_time_.rounding(), are_series)) {
       if (leave_out(own)) compare(own, records.values_of(row));
     }
-  }
-
-  // Cutting may move a row past half a period, so that it is nearer to the report before its own.
-  // It shows where there is a row beneath a record's time, and none where rounding would put it.
-  SensorTime as_in_the_file(SensorTime time) {
-    const Duration unit = by_time_.unit();
-    if (!clock_.is_series || unit <= clock_.same_within) return time;
-    const SensorTime cut = time - time.time_since_epoch() % unit;
-    const auto has = [&](SensorTime each) { return by_time_.near(each, 1ns).empty() ? 0 : 1; };
-    if (2 * (time - cut) > unit) signs_of_cutting_ += has(cut) - has(cut + unit);
-    return clock_.cuts ? cut : time;
   }
 
   // False if it was already.
@@ -273,7 +260,7 @@ class StoredRowFinder::Search {
   StoredRowFinder& finder_;
   const Recording& recording_;
   const RowsByTime& by_time_;
-  FileClock& clock_;
+  const FileClock clock_;
   ReadOptions options_;
   const StampShifts& corrections_;
   StampShifts shifts_;  // By corrections and by lifts.
@@ -286,7 +273,6 @@ class StoredRowFinder::Search {
   Instant last_covered_ = beginning_of_time;  // The true time of the last corrected record.
   Instant due_;
   bool has_passed_ = false;
-  std::int64_t signs_of_cutting_ = 0;  // Less those of rounding.
 };
 
 StoredRowFinder::StoredRowFinder(Reader& reader, DatasetHead dataset, Duration longest_delay,
@@ -390,6 +376,24 @@ Result<Duration> StoredRowFinder::correction_by(SensorId sensor, Instant at) {
   options.sensors = {sensor};
   note_corrections(*TRY(reader_.at(last_shown_by(at), options)).records);
   return std::max(-corrections_[sensor].least, corrections_[sensor].greatest);
+}
+
+Result<std::optional<OwnRecord>> StoredRowFinder::own_record_by(SensorId sensor, Instant at) {
+  ReadOptions options = options_;
+  options.sensors = {sensor};
+  for (const bool with_late : {true, false}) {
+    options.with_late = with_late;
+    const auto records = TRY(reader_.at(last_shown_by(at), options)).records;
+    if (records->empty() || is_amendment({sensor, records->session[0], records->seq[0]})) continue;
+    note_corrections(*records);
+    return OwnRecord{records->time[0], records->stamp[0],
+                     (records->flags[0] & flag::corrected) != 0};
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<OwnRecord>> StoredRowFinder::latest_own_record(SensorId sensor) {
+  return own_record_by(sensor, stable_);
 }
 
 Result<StoredRows> StoredRowFinder::find(const Recording& recording, const RowsByTime& by_time,

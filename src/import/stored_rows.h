@@ -29,7 +29,6 @@ struct FileClock {
   // if it has the record's values or the file has a row for each period.
   Duration same_within{};
   bool is_series = false;
-  bool cuts = false;  // Its times are cut down to their unit, and not rounded.
 };
 
 // How far a sensor's stamps have been seen to lie from its times. It may be any distance.
@@ -38,6 +37,13 @@ struct StampShifts {
   Duration greatest{};
 
   void add(Duration shift);
+};
+
+// A record that a sensor's own writer has sent, and that no file has added.
+struct OwnRecord {
+  SensorTime time;
+  Instant stamp;
+  bool is_corrected = false;
 };
 
 // Its calls block, and fail as a read does.
@@ -55,6 +61,10 @@ class StoredRowFinder {
   // The greatest correction of the sensor's clock, either way, that its record at that instant or
   // any that was read before has shown.
   Result<Duration> correction_by(SensorId sensor, Instant at);
+
+  // The sensor's latest by that instant, saved or late. A file's row may hide a late one.
+  Result<std::optional<OwnRecord>> own_record_by(SensorId sensor, Instant at);
+  Result<std::optional<OwnRecord>> latest_own_record(SensorId sensor);
 
   // The recording is sorted, and has the sensor's channels.
   Result<StoredRows> find(const formats::Recording& recording, const RowsByTime& by_time,

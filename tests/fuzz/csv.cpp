@@ -2,6 +2,7 @@
 #include "formats/csv/csv.h"
 
 #include "field_data.h"
+#include "formats/angle_channels.h"
 #include "formats/characters.h"
 
 using namespace freezeframe;
@@ -15,6 +16,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if ((data[0] & 8) != 0) options.start = Instant();
   if ((data[0] & 16) != 0) options.time_columns = {"1", "2"};
   if ((data[0] & 32) != 0) options.date_order = DateOrder::ymd;
-  check_contents(read_csv(as_text({data + 1, size - 1}), "file", options));
+  if ((data[0] & 64) != 0) options.fraction_digits = 3;
+  if ((data[0] & 128) != 0) options.stat_covers = StatCovers::pmu;
+  Result<Contents> contents = read_csv(as_text({data + 1, size - 1}), "file", options);
+  if (contents) settle_angles(contents->recordings, {}, contents->notes);
+  check_contents(contents);
   return 0;
 }

@@ -76,7 +76,8 @@ def test_a_corrected_backlog_takes_the_place_of_the_rows(trio: Cluster, behind: 
         if behind > RATE:  # Its rows would lie too far from their records to give way.
             assert "--true-times" in amend_north(trio, table, expect=1)
         else:
-            assert "Added 10 rows" in amend_north(trio, table)
+            assert "--no-backlog" in amend_north(trio, table, expect=1)
+            assert "Added 10 rows" in amend_north(trio, table, "--no-backlog")
         holding.clear()
         eventually(lambda: any(nanos(row["time"]) > times[-1] + MS for row in late_log(trio)))
 
@@ -124,7 +125,7 @@ def test_true_times_is_refused_for_a_file_that_shows_the_sensors_own_clock(trio:
     own_clock = table("time", magnitude(last))
     assert "not true times" in amend_north(trio, own_clock, "--true-times", expect=1)
     right_clock = table("stamp", magnitude(last) + 1000)
-    assert "Added 5 rows" in amend_north(trio, right_clock, "--true-times")
+    assert "Added 5 rows" in amend_north(trio, right_clock, "--true-times", "--no-backlog")
 
 
 @pytest.mark.parametrize("behind", [-RATE // 4, RATE // 4, 2 * RATE])

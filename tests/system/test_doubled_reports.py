@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
-from known_bugs import known_bug
 from usage import SECOND, archived, nanos, rows
 
 
@@ -56,7 +55,8 @@ def test_rounded_rows_fill_only_the_gap(trio: Cluster, rate: int, unit: int, cou
     assert shown(trio) == own[:4] + given[4:8] + own[8:]
 
 
-@pytest.mark.parametrize("rate, flags", [(60, []), (60, ["--true-times"]), (0, [])])
+@pytest.mark.parametrize("rate, flags", [(60, []), (60, ["--true-times", "--no-backlog"]),
+                                         (0, [])])
 @pytest.mark.parametrize("together", [False, True])
 def test_a_second_recorder_fills_only_what_the_first_left(trio: Cluster, rate: int,
                                                           flags: list[str], together: bool) -> None:
@@ -111,33 +111,55 @@ def test_a_burst_does_not_give_way_to_a_slow_backlog(trio: Cluster) -> None:
     assert shown(trio) == [first, *burst]
 
 
-@pytest.mark.parametrize("rate", [600, 720, 960])
+@pytest.mark.parametrize("rate", [240, 360, 400, 1000])
 @pytest.mark.parametrize("half", [0, 500_000], ids=["cut", "rounded"])
-def test_coarse_times_fill_just_the_gap(trio: Cluster, rate: int, half: int) -> None:
+def test_milliseconds_fill_just_the_gap_and_give_way(trio: Cluster, rate: int, half: int) -> None:
     trio("sensors", "meter", "--add", "v", "--rate", rate)
     first = reports()[0]
     times = [first + n * SECOND // rate for n in range(300)]
     given = [(each + half) // 10**6 * 10**6 for each in times]
-    write_late(trio, times[:20] + times[41:])
+    write_late(trio, times[:20] + times[81:])
     trio("import", table(trio, "a", given), "--amend", "live")
-    assert shown(trio) == times[:20] + given[20:41] + times[41:]
+    assert shown(trio) == times[:20] + given[20:81] + times[81:]
+    write_late(trio, [each for n, each in enumerate(times[:81]) if n >= 20 and n % 10])
+    assert shown(trio) == [given[n] if 20 <= n < 81 and n % 10 == 0 else times[n]
+                           for n in range(300)]
 
 
-def test_a_backlog_hides_no_row_of_a_report_that_it_lacks(trio: Cluster) -> None:
-    trio("sensors", "meter", "--add", "v", "--rate", 960)
+def test_times_too_coarse_for_the_rate_are_refused(trio: Cluster) -> None:
     first = reports()[0]
-    times = [first + n * SECOND // 960 for n in range(100)]
-    given = [each // 10**6 * 10**6 for each in times]
-    trio("import", table(trio, "a", given), "--amend", "live")
-    write_late(trio, [each for n, each in enumerate(times) if n % 10])
-    assert set(given[::10]) <= set(shown(trio))
+    # The last is evenly spaced, so only the sensor's own records show that it is not exact.
+    for rate, unit, offset in [(480, 10**6, 0), (720, 10**6, 0), (960, 10**6, 0), (4000, 10**6, 0),
+                               (60, 10**7, 0), (1000, 10**6, 700_000)]:
+        trio("sensors", "meter", "--add", "v", "--rate", rate)
+        first += 2 * SECOND
+        times = [first + offset + n * SECOND // rate for n in range(100)]
+        write_late(trio, times[:5])
+        before = shown(trio)
+        for given in rounded(times, unit), [each // unit * unit for each in times]:
+            refusal = trio("import", table(trio, "a", given), "--amend", "live", expect=1).stderr
+            assert "too coarse" in refusal and "archive" in refusal
+        assert shown(trio) == before
 
 
-@known_bug("a fast row in milliseconds may not give way to a later backlog", "== times")
-def test_a_fast_rounded_row_gives_way_to_its_backlog(trio: Cluster) -> None:
-    trio("sensors", "meter", "--add", "v", "--rate", 720)
+def test_rows_that_may_not_give_way_are_named(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 1)
     first = reports()[0]
-    times = [first + n * SECOND // 720 for n in range(100)]
-    trio("import", table(trio, "a", rounded(times, 10**6)), "--amend", "live")
-    write_late(trio, times)
-    assert shown(trio) == times
+    write_late(trio, [first + 3 * 10**8])
+    file = table(trio, "a", [first + n * SECOND for n in range(30)])
+    [note] = trio.json("import", file, "--amend", "live", "--json")["notes"]
+    assert "shown beside these rows" in note
+
+
+def test_a_tracked_clocks_open_gap_needs_a_flag(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 60, "--free-running")
+    times = reports()
+    file = table(trio, "a", times)
+    assert "--no-backlog" in trio("import", file, "--amend", "live", expect=1).stderr
+    assert not shown(trio)
+    trio("import", table(trio, "b", [times[-1] + SECOND]), "--amend", "live", "--no-backlog")
+    assert "--no-backlog" in trio("import", file, "--amend", "live", expect=1).stderr
+    trio("write", input=json.dumps({"sensor": "meter", "values": {"v": 1.5}}) + "\n")
+    trio("at", "now", "--wait", "60s")
+    trio("import", file, "--amend", "live")
+    assert shown(trio)[:60] == times

@@ -19,8 +19,9 @@ def test_an_angle_is_known_however_its_heading_spells_degrees(trio: Cluster) -> 
                 "f_phase_deg", "g [˚]"]
     (path := trio.dir / "a.csv").write_text(f"time,{','.join(headings)},Winkel [Grad]\n" + "".join(
         f"{START + n * SECOND}{f',{value}' * 9}\n" for n, value in enumerate([178, -176])))
-    [note] = trio.json("import", path, "--dataset", "a", "--json")["notes"]
-    assert "Winkel" in note and "[deg]" in note
+    taken, unknown = trio.json("import", path, "--dataset", "a", "--json")["notes"]
+    assert all(heading in taken for heading in headings) and "Winkel" not in taken
+    assert "Winkel" in unknown and "--angle" in unknown
     means = [each["mean"] for each in rows(trio, "summary", "@1", "now", "--dataset", "a")]
     assert means[:-1] == pytest.approx([-179] * len(headings))
 
@@ -32,6 +33,57 @@ def test_other_quantities_are_not_taken_for_angles(trio: Cluster) -> None:
         f"{START + n * SECOND}{f',{value}' * 6}\n" for n, value in enumerate([178, -176])))
     trio("import", path, "--dataset", "a")
     assert {each["mean"] for each in rows(trio, "summary", "@1", "now", "--dataset", "a")} == {1}
+
+
+def means(cluster: Cluster, *arguments: object) -> list[float]:
+    return [round(each["mean"], 6) for each in rows(cluster, "summary", "@1", *arguments)]
+
+
+def test_a_flag_settles_angles_and_a_stored_channel_can_be_put_right(trio: Cluster) -> None:
+    text = f"time,delta,oil [deg]\n{START},178,20\n{START + SECOND},-176,220\n"
+    said = import_text(trio, "a.csv", text, "--dataset", "guessed").stdout
+    assert re.search("taken for angles.*'oil", said) and re.search("wrap as angles.*'delta'", said)
+    settings = "--angle", "delta=deg", "--angle", "oil*=none"
+    assert "angles" not in import_text(trio, "a.csv", text, "--dataset", "told", *settings).stdout
+    assert means(trio, "now", "--dataset", "told") == [-179, 120]
+    frame = pandas.read_csv(io.StringIO(text))
+    ff.connect(trio.file).import_table(frame, dataset="frame",
+                                       angles={"delta": "deg", "oil [deg]": "none"})
+    assert means(trio, "now", "--dataset", "frame") == [-179, 120]
+
+    before = means(trio, "now", "--dataset", "guessed")
+    trio("sensors", "a", "--dataset", "guessed", "--angle", "nothing=deg", expect=1)
+    assert "--current-names" in trio("sensors", "a", "--dataset", "guessed", *settings).stderr
+    assert means(trio, "now", "--dataset", "guessed") == before != [-179, 120]
+    assert means(trio, "now", "--dataset", "guessed", "--current-names") == [-179, 120]
+
+
+def test_a_live_channel_becomes_an_angle_and_stays_one(trio: Cluster) -> None:
+    write(trio, record("bay", 178.5), record("bay", -176.5))
+    earlier = now()
+    assert means(trio, earlier) == [1]
+    trio("sensors", "bay", "--angle", "v=deg")
+    trio("sensors", "bay", "--add", "v", "--tag", "site=north")
+    assert means(trio, "now") == [-179]
+    assert means(trio, "now", "--alias", "w=v", "--channels", "w") == [-179]
+    assert means(trio, earlier) == [1]
+    trio("sensors", "bay", "--angle", "v=none")
+    assert means(trio, "now") == [1]
+
+
+def test_a_dead_pmu_hides_no_other_pmus_dip(trio: Cluster) -> None:
+    text = "time,East:STAT,East:Frequency,West:STAT,West:Frequency\n" + "".join(
+        f"{START + 20 * MS * n},32768,0,0,{59.2 if 2 <= n < 4 else 60.0}\n" for n in range(6))
+    import_text(trio, "a.csv", text, "--dataset", "text")
+    with pytest.warns(UserWarning):
+        ff.connect(trio.file).import_table(pandas.read_csv(io.StringIO(text)), dataset="frame",
+                                           sensor="a")
+    for name in "text", "frame":
+        events = rows(trio, "events", "@1", "now", "--dataset", name, "--where", "*Freq* < 59.5")
+        assert [each["sensor"] for each in events] == ["a/West"] * 2
+
+    import_text(trio, "a.csv", text, "--dataset", "open", "--keep-open", "--stat-covers", "row")
+    assert "--stat-covers" in import_text(trio, "a.csv", text, "--dataset", "open", expect=1).stderr
 
 
 @pytest.mark.parametrize("rates, lost", [([50, 10], 1), ([10, 50, 25], 1), ([400], 1), ([600], 1),
@@ -67,7 +119,7 @@ def test_a_frame_means_what_its_csv_file_does(trio: Cluster, form: Any) -> None:
         "STAT": [*map(form, [0, 0, 0, 0, 0x8000])]})
     table.to_csv(path := trio.dir / "a.csv", index=False)
     trio("import", path, "--dataset", "text")
-    with pytest.warns(UserWarning, match="has no unit"):
+    with pytest.warns(UserWarning, match="angles"):
         ff.connect(trio.file).import_table(table, dataset="frame", sensor="a")
     text, frame = (rows(trio, "summary", "@1", f"@{START + SECOND}", "--dataset", name)
                    for name in ("text", "frame"))

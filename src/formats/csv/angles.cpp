@@ -54,14 +54,4 @@ std::optional<std::string> unit_of_angle(const Heading& heading) {
   return heading.unit.empty() && ends_in_unit ? end[-1] : heading.unit;
 }
 
-bool is_an_unknown_angle(const Heading& heading) {
-  const std::optional<std::string> unit = unit_of_angle(heading);
-  return unit && !is_unit_of_angles(*unit);
-}
-
-std::string about_unknown_angle(const Heading& heading) {
-  return std::string(heading.unit.empty() ? " has no unit" : " has an unknown unit") +
-         ", so summaries do not average it as an angle: end its heading with [deg] or [rad]";
-}
-
 }  // namespace freezeframe::formats

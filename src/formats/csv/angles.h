@@ -8,10 +8,4 @@ namespace freezeframe::formats {
 // Nothing unless the heading names an angle. Then its unit, as in "angle_deg", which may be empty.
 std::optional<std::string> unit_of_angle(const Heading& heading);
 
-// Whether it names one, but neither degrees nor radians.
-bool is_an_unknown_angle(const Heading& heading);
-
-// The rest of a note that begins with its column.
-std::string about_unknown_angle(const Heading& heading);
-
 }  // namespace freezeframe::formats

@@ -158,6 +158,13 @@ std::vector<SensorRows> rows_by_sensor(const std::vector<CsvPiece>& pieces,
   return sensors;
 }
 
+std::vector<Fraction> fractions_in(const std::vector<CsvPiece>& pieces) {
+  std::vector<Fraction> all;
+  for (const CsvPiece& piece : pieces)
+    all.insert(all.end(), piece.fractions.begin(), piece.fractions.end());
+  return all;
+}
+
 tl::unexpected<Error> fail_for_change_of_clocks() {
   return fail(ErrorCode::invalid,
               "its times have no dates, and reach both midnight and the hour in which the clocks "
@@ -179,10 +186,9 @@ Result<bool> move_to_their_days(std::span<SensorTime> times, RowsOfSensors senso
   return std::ranges::max(days) > 0;
 }
 
-// With no `sensors`, all rows are of one.
 Result<> settle_times(std::string_view text, const std::vector<CsvPiece>& pieces,
-                      std::span<const SensorRows> sensors, const std::optional<Zone>& wall,
-                      Recording& all, std::vector<std::string>& notes) {
+                      RowsOfSensors rows, const std::optional<Zone>& wall, Recording& all,
+                      std::vector<std::string>& notes) {
   std::vector<RepeatedTime> repeated;
   bool dateless = false;
   std::size_t first = 0;
@@ -192,11 +198,6 @@ Result<> settle_times(std::string_view text, const std::vector<CsvPiece>& pieces
     dateless |= piece.needs.start;
   }
   if (repeated.empty() && !dateless) return {};
-  SensorRows only{.rows = std::vector<std::uint32_t>(sensors.empty() ? all.size() : 0)};
-  std::iota(only.rows.begin(), only.rows.end(), 0);
-  if (sensors.empty()) sensors = {&only, 1};
-  std::vector<std::span<const std::uint32_t>> rows;
-  for (const SensorRows& sensor : sensors) rows.emplace_back(sensor.rows);
   if (const RepeatedTime* doubt = settle_repeated_times(all.times, rows, repeated)) {
     return fail(ErrorCode::invalid,
                 "line {}: this local time occurs twice, as the clocks go back, and the order of "
@@ -220,8 +221,9 @@ Result<> settle_times(std::string_view text, const std::vector<CsvPiece>& pieces
 std::vector<std::string_view> flags_used(const CsvHeader& header, const CsvColumns& columns,
                                          const TimeReader& times, TimeReader::Needs needs,
                                          const FileOptions& options) {
-  std::vector<std::string_view> flags{"--separator",     "--decimal", "--time",
-                                      "--sensor-column", "--text",    "--skip"};
+  std::vector<std::string_view> flags{"--separator", "--decimal", "--time",       "--sensor-column",
+                                      "--text",      "--skip",    "--stat-covers"};
+  if (times.reads_fractions()) flags.emplace_back("--fraction-digits");
   const bool has_clock = columns.time.size() > 1 && header.mostly(columns.time[1], [](auto cell) {
     return cell.find(':') != cell.npos;
   });
@@ -250,9 +252,6 @@ std::vector<std::string> notes_on(std::string_view text, const CsvHeader& header
       notes.push_back(describe_column(header, column) + " is read as hexadecimal");
     if (words)
       notes.push_back(describe_column(header, column) + " holds words, and is kept as text");
-    if (!words && is_an_unknown_angle(header.headings[column]))
-      notes.push_back(describe_column(header, column) +
-                      about_unknown_angle(header.headings[column]));
   }
   return notes;
 }
@@ -313,7 +312,14 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   if (all.size() == 0) return fail(ErrorCode::invalid, "the file has a header but no rows");
   if (all.size() > UINT32_MAX) return fail(ErrorCode::invalid, "it has more than 4 billion rows");
   const auto sensors = rows_by_sensor(pieces, columns.sensor.size(), options.sensor);
-  TRY(settle_times(text, pieces, sensors, times->wall_of_start(), all, contents.notes));
+  std::vector<std::uint32_t> every_row(sensors.empty() ? all.size() : 0);
+  std::iota(every_row.begin(), every_row.end(), 0);
+  std::vector<std::span<const std::uint32_t>> rows_of_sensors;
+  for (const SensorRows& sensor : sensors) rows_of_sensors.emplace_back(sensor.rows);
+  if (sensors.empty()) rows_of_sensors.emplace_back(every_row);
+  if (times->reads_fractions() && !options.fraction_digits)
+    TRY(check_fractions(fractions_in(pieces), all.times, rows_of_sensors, contents.guesses));
+  TRY(settle_times(text, pieces, rows_of_sensors, times->wall_of_start(), all, contents.notes));
   for (const auto& [sensor, rows] : sensors) {
     Recording& recording = contents.recordings.emplace_back(all.select(rows));
     recording.sensor.name = sensor;
@@ -324,19 +330,15 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   are_stat.reserve(columns.values.size());
   for (const CsvColumns::Value& value : columns.values)
     are_stat.push_back(columns.stats[value.column] != CsvColumns::Stat::none);
-  StatCounts stat;
-  for (Recording& recording : contents.recordings) {
+  for (const Recording& recording : contents.recordings) {
     if (const Channel* channel =
             options.sensor.empty() ? find_source_channel(recording) : nullptr) {
       return fail_for_mixed_sources(
           header, columns.values[channel - recording.sensor.channels.data()].column);
     }
     TRY(check_dates_suffice(header, columns, recording));
-    TRY(apply_unit_column(recording));
-    apply_stat_column(recording, stat, are_stat);
-    apply_flags_column(recording, options.namesakes, stat);
   }
-  note_stat(stat, contents.notes);
+  TRY(apply_remarks(contents.recordings, options, contents.notes, are_stat));
   return contents;
 }
 

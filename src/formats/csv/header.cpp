@@ -112,16 +112,11 @@ std::string_view bracketed_end(std::string_view text) {
 }
 
 bool holds_units(const Row& row) {
-  static const std::set<std::string> units{
-      "v",   "mv",   "kv",   "vrms",    "volts", "a",   "ma",  "ka",  "arms", "amps", "hz",
-      "mhz", "hz/s", "deg",  "degrees", "°",     "rad", "w",   "kw",  "mw",   "va",   "kva",
-      "mva", "var",  "kvar", "mvar",    "wh",    "kwh", "mwh", "ohm", "pu",   "p.u.", "%",
-      "s",   "ms",   "°c",   "degc",    "°f",    "bar", "pa",  "kpa", "rpm",  "m/s"};
   const auto count = std::ranges::count_if(row.cells, [](std::string_view cell) {
     return cell.starts_with('[') || cell.starts_with('(') ||
            Channel{.field = field_of(ChannelType::float64), .unit = std::string(cell)}
                    .angle_unit() != AngleUnit::none ||
-           units.contains(boost::to_lower_copy(std::string(cell)));
+           is_a_common_unit(cell);
   });
   return 2 * static_cast<std::size_t>(count) >= row.filled();
 }
@@ -270,6 +265,15 @@ std::string plain_name(std::string_view heading) {
     if (std::isalnum(static_cast<unsigned char>(c)) != 0) name += static_cast<char>(c | 0x20);
   }
   return name;
+}
+
+bool is_a_common_unit(std::string_view text) {
+  static const std::set<std::string> units{
+      "v",   "mv",   "kv",   "vrms",    "volts", "a",   "ma",  "ka",  "arms", "amps", "hz",
+      "mhz", "hz/s", "deg",  "degrees", "°",     "rad", "w",   "kw",  "mw",   "va",   "kva",
+      "mva", "var",  "kvar", "mvar",    "wh",    "kwh", "mwh", "ohm", "pu",   "p.u.", "%",
+      "s",   "ms",   "°c",   "degc",    "°f",    "bar", "pa",  "kpa", "rpm",  "m/s"};
+  return units.contains(boost::to_lower_copy(std::string(text)));
 }
 
 int time_name_rank(std::string_view heading) {

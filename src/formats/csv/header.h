@@ -39,6 +39,9 @@ Result<CsvHeader> find_header(std::string_view text, const FileOptions& options)
 // Lower-case letters and digits, less any unit in brackets: "Time Stamp (UTC)" is "timestamp".
 std::string plain_name(std::string_view heading);
 
+// Such as "kV" or "Hz".
+bool is_a_common_unit(std::string_view text);
+
 // 2 for a name such as "timestamp", 1 for one such as "Local time", or else 0.
 int time_name_rank(std::string_view heading);
 

@@ -29,6 +29,7 @@ class PieceParser {
     if (reading->repeat != Duration())
       piece_.repeated_times.push_back({piece_.times.size(), reading->repeat, piece_.end});
     piece_.times.push_back(reading->time);
+    if (times_.reads_fractions()) piece_.fractions.push_back(reading->fraction);
     for (const std::size_t column : columns_.sensor) {
       if (row[column].empty()) {
         return fail(ErrorCode::invalid, "{} names no sensor", describe_column(header_, column));

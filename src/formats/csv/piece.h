@@ -34,6 +34,7 @@ struct CsvPiece {
   std::optional<Error> error;  // Of the row at `end`.
 
   std::vector<SensorTime> times;
+  std::vector<Fraction> fractions;  // For each row, if the times may have any.
   std::vector<std::size_t> leap_rows;
   std::vector<RepeatedTime> repeated_times;
   std::vector<std::uint32_t> names;  // For each row, the words of the sensor's columns.

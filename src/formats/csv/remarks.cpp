@@ -1,16 +1,19 @@
 #include "formats/csv/remarks.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
-#include <set>
 #include <utility>
 
 #include "base/fail.h"
 #include "base/numbers.h"
+#include "formats/angle_channels.h"
 #include "formats/c37/data.h"
 #include "formats/characters.h"
 #include "formats/csv/angles.h"
 #include "formats/csv/header.h"
+#include "formats/csv/pmu_columns.h"
 #include "formats/csv/printed.h"
 #include "formats/csv/stat_word.h"
 
@@ -96,8 +99,7 @@ bool names_units(std::string_view heading) {
   return name == "unit" || name == "units" || name == "uom" || name == "engunits";
 }
 
-}  // namespace
-
+// In a long table, a column "unit" gives that of the one value. Fails if a sensor's changes.
 Result<> apply_unit_column(Recording& recording) {
   std::vector<Channel>& channels = recording.sensor.channels;
   const auto units = find_text(recording, names_units);
@@ -118,11 +120,20 @@ Result<> apply_unit_column(Recording& recording) {
   return {};
 }
 
-void apply_stat_column(Recording& recording, StatCounts& counts, const std::vector<bool>& known) {
+struct Counts {
+  std::size_t bad = 0;
+  std::size_t unread = 0;   // Sensors with a STAT that is no word of 16 bits, signed or not.
+  std::size_t flagged = 0;  // Rows, by the store's own flags.
+};
+
+bool is_bad(std::uint32_t flags) { return (flags & flag::bad_data) != 0; }
+
+std::vector<StatColumn> find_stat_columns(const Recording& recording,
+                                          const std::vector<bool>& known, Counts& counts) {
   std::vector<Heading> headings;
   headings.reserve(recording.sensor.channels.size());
   for (const Channel& channel : recording.sensor.channels) headings.push_back({channel.name});
-  std::vector<std::size_t> bad;
+  std::vector<StatColumn> stats;
   bool has_unread = false;
   for (std::size_t end = 0; const Channel& channel : recording.sensor.channels) {
     const std::size_t offset = std::exchange(end, end + channel.field.size);
@@ -130,6 +141,8 @@ void apply_stat_column(Recording& recording, StatCounts& counts, const std::vect
     const auto cells = [&] { return cells_of(recording, offset, channel.field); };
     if ((known.empty() || !known[place]) && !holds_stat_words(headings, place, cells)) continue;
     const std::vector<double> words = stat_words_of(recording, offset, channel.field);
+    // It still shows that its PMU's columns are no other STAT's.
+    StatColumn& stat = stats.emplace_back(StatColumn{place});
     if (std::ranges::any_of(words, is_no_stat_word)) {
       has_unread = true;
       continue;
@@ -137,49 +150,88 @@ void apply_stat_column(Recording& recording, StatCounts& counts, const std::vect
     for (std::size_t row = 0; row < words.size(); ++row) {
       if (!std::isnan(words[row]) &&
           (static_cast<std::int32_t>(words[row]) & c37::stat::data_error) != 0)
-        bad.push_back(row);
+        stat.bad_rows.push_back(row);
     }
   }
-  std::ranges::sort(bad);
-  bad.erase(std::unique(bad.begin(), bad.end()), bad.end());
   if (has_unread) ++counts.unread;
-  if (!bad.empty()) recording.flags.resize(recording.size());
-  for (const std::size_t row : bad) recording.flags[row] |= flag::bad_data;
-  counts.bad += bad.size();
+  return stats;
 }
 
-void apply_flags_column(Recording& recording, const Namesakes& namesakes, StatCounts& counts) {
-  const auto is_bad = [](std::uint32_t flags) { return (flags & flag::bad_data) != 0; };
+// An answer that another program has saved may no longer have the form in which it was given. Its
+// column "flags" still says which rows are bad. Empty if none is.
+std::vector<std::uint32_t> flags_of_an_answer(const Recording& recording,
+                                              const Namesakes& namesakes) {
   for (std::size_t end = 0; const Channel& channel : recording.sensor.channels) {
     const std::size_t offset = std::exchange(end, end + channel.field.size);
     if (channel.name != "flags") continue;
-    const std::vector<std::uint32_t> flags = flags_in(recording, offset, channel.field);
-    if (std::ranges::none_of(flags, is_bad) ||
-        (!is_bytes(channel.field.type) && !is_an_answer(recording.sensor, namesakes)))
-      return;
-    recording.flags.resize(recording.size());
-    for (std::size_t row = 0; row < flags.size(); ++row)
-      recording.flags[row] |= flags[row] & flag::bad_data;
-    counts.flagged += std::ranges::count_if(flags, is_bad);
+    std::vector<std::uint32_t> flags = flags_in(recording, offset, channel.field);
+    if (std::ranges::any_of(flags, is_bad) &&
+        (is_bytes(channel.field.type) || is_an_answer(recording.sensor, namesakes)))
+      return flags;
   }
+  return {};
 }
 
-void note_stat(const StatCounts& stat, std::vector<std::string>& notes) {
-  if (stat.flagged > 0)
+// Every sensor of a table has the same columns, so the first that was split speaks for all.
+void note_split(std::span<const Recording> recordings, std::vector<std::string>& notes) {
+  const auto is_split = [](const Recording& each) { return !each.split_from.empty(); };
+  const auto first = std::ranges::find_if(recordings, is_split);
+  if (first == recordings.end()) return;
+  notes.emplace_back(
+      "each PMU is a sensor of its own, so that its STAT marks only its own values "
+      "(--stat-covers row keeps one sensor)");
+  const auto rest = std::ranges::find(recordings, first->split_from,
+                                      [](const Recording& each) { return each.sensor.name; });
+  if (rest == recordings.end()) return;
+  std::vector<std::string> names;
+  for (const Channel& channel : rest->sensor.channels) names.push_back(quote(channel.name));
+  notes.push_back(fmt::format("columns that no STAT covers, since they bear the name of none: {}",
+                              fmt::join(names, ", ")));
+}
+
+void note_counts(const Counts& counts, std::vector<std::string>& notes) {
+  if (counts.flagged > 0)
     notes.push_back(
-        fmt::format("rows whose column 'flags' has bad_data, flagged so: {}", stat.flagged));
-  if (stat.bad > 0)
+        fmt::format("rows whose column 'flags' has bad_data, flagged so: {}", counts.flagged));
+  if (counts.bad > 0)
     notes.push_back(
-        fmt::format("rows whose STAT says not to use them, flagged bad_data: {}", stat.bad));
-  if (stat.unread > 0)
+        fmt::format("rows whose STAT says not to use them, flagged bad_data: {}", counts.bad));
+  if (counts.unread > 0)
     notes.push_back(fmt::format("sensors whose STAT is no word of 16 bits, and flags nothing: {}",
-                                stat.unread));
+                                counts.unread));
 }
 
-Result<> apply_headings(std::span<Recording> recordings, const Namesakes& namesakes,
+}  // namespace
+
+Result<> apply_remarks(std::vector<Recording>& recordings, const FileOptions& options,
+                       std::vector<std::string>& notes, const std::vector<bool>& known) {
+  Counts counts;
+  std::vector<Recording> all;
+  for (Recording& table : recordings) {
+    if (!table.stamps.empty()) {
+      all.push_back(std::move(table));
+      continue;
+    }
+    TRY(apply_unit_column(table));
+    const std::vector<StatColumn> stats = find_stat_columns(table, known, counts);
+    const std::vector<std::uint32_t> flagged = flags_of_an_answer(table, options.namesakes);
+    counts.flagged += std::ranges::count_if(flagged, is_bad);
+    for (Recording& part : TRY(flag_by_pmu(std::move(table), stats, options.stat_covers))) {
+      if (!stats.empty()) counts.bad += std::ranges::count_if(part.flags, is_bad);
+      if (!flagged.empty()) part.flags.resize(part.size());
+      for (std::size_t row = 0; row < flagged.size(); ++row)
+        part.flags[row] |= flagged[row] & flag::bad_data;
+      all.push_back(std::move(part));
+    }
+  }
+  recordings = std::move(all);
+  note_split(recordings, notes);
+  note_counts(counts, notes);
+  return {};
+}
+
+Result<> apply_headings(std::vector<Recording>& recordings, const FileOptions& options,
                         std::vector<std::string>& notes) {
-  StatCounts stat;
-  std::set<std::string> noted;
   for (Recording& recording : recordings) {
     if (!recording.stamps.empty()) continue;
     Cells names;
@@ -187,17 +239,11 @@ Result<> apply_headings(std::span<Recording> recordings, const Namesakes& namesa
     std::vector<Heading> headings = headings_of(names);
     for (auto next = headings.begin(); Channel & channel : recording.sensor.channels) {
       const Heading& heading = *next++;
-      if (!channel.unit.empty()) continue;
-      channel.unit = unit_of_angle(heading).value_or(heading.unit);
-      if (!is_bytes(channel.field.type) && is_an_unknown_angle(heading) &&
-          noted.insert(channel.name).second)
-        notes.push_back("column " + quote(channel.name) + about_unknown_angle(heading));
+      if (channel.unit.empty()) channel.unit = unit_of_angle(heading).value_or(heading.unit);
     }
-    TRY(apply_unit_column(recording));
-    apply_stat_column(recording, stat);
-    apply_flags_column(recording, namesakes, stat);
   }
-  note_stat(stat, notes);
+  TRY(apply_remarks(recordings, options, notes));
+  settle_angles(recordings, options.angles, notes);
   return {};
 }
 

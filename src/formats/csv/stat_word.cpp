@@ -66,6 +66,10 @@ bool holds_stat_words(std::span<const Heading> headings, std::size_t column,
   const std::string& heading = headings[column].name;
   if (names_stat(heading)) return true;
   std::vector<std::string> words = words_in(heading);
+  // A heading that repeats gets a number from pandas.
+  if (boost::istarts_with(heading, "stat.") && words.size() == 2 &&
+      std::ranges::all_of(words[1], is_digit))
+    return true;
   if (boost::icontains(heading, "pmu")) return std::ranges::any_of(words, names_stat);
   if (words.empty() || !names_stat(words.back())) return false;
   words.pop_back();

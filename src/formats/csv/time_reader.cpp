@@ -163,6 +163,24 @@ std::optional<WrittenTime> TimeReader::scan(const Cells& row) const {
 }
 
 Result<TimeReader::Reading> TimeReader::read(const Cells& row) {
+  Reading reading = TRY(read_as_spelled(row));
+  if (!reads_fractions()) return reading;
+  const std::string_view cell = row[columns_.back()];
+  const bool is_count = columns_.size() > 1 && cell.find(':') == cell.npos;
+  const Fraction fraction = reading.fraction = Fraction(is_count ? "" : fraction_in(cell));
+  const unsigned decimals = options_->fraction_digits.value_or(0);
+  if (decimals == 0 || fraction.count == 0) return reading;
+  if (fraction.digits > decimals || (fraction.digits < decimals && fraction.has_leading_zero())) {
+    return fail(ErrorCode::invalid,
+                "the time {} does not have {} decimals less their leading zeros, as "
+                "--fraction-digits says",
+                quote(cell), decimals);
+  }
+  reading.time += fraction.in_decimals(decimals) - fraction.in_decimals(fraction.digits);
+  return reading;
+}
+
+Result<TimeReader::Reading> TimeReader::read_as_spelled(const Cells& row) {
   if (row[columns_[0]].empty()) return fail(ErrorCode::invalid, "the row has values but no time");
   if (const auto time = read_in_known_minute(row)) return Reading{*time};
   return unit_ ? read_number(row) : read_written(row);

@@ -3,6 +3,7 @@
 
 #include "formats/csv/columns.h"
 #include "formats/csv/date.h"
+#include "formats/csv/fractions.h"
 #include "formats/decimal.h"
 
 namespace freezeframe::formats {
@@ -17,6 +18,7 @@ class TimeReader {
     SensorTime time;
     bool leap_second = false;
     Duration repeat{};  // If clocks went back, it may equally be this much later.
+    Fraction fraction;
   };
 
   // Reads as many of the rows as it takes to be sure of the unit, or of the order of day and month.
@@ -37,6 +39,9 @@ class TimeReader {
 
   bool reads_numbers() const { return unit_.has_value(); }
 
+  // Whether a time's cell may have decimals of a second.
+  bool reads_fractions() const { return !unit_ || unit_ == TimeUnit::s; }
+
   // From a midnight, times of day are read on this zone's wall, and so follow any change of the
   // clocks. From any other start they are how much time has passed.
   std::optional<Zone> wall_of_start() const {
@@ -52,6 +57,7 @@ class TimeReader {
   std::optional<WrittenTime> scan(const Cells& row) const;
   Result<std::optional<Decimal>> number_in(const Cells& row, std::size_t part) const;
   Result<Int128> read_fraction(const Cells& row, Int128 whole) const;
+  Result<Reading> read_as_spelled(const Cells& row);
   Result<Reading> read_number(const Cells& row);
   Result<Reading> read_written(const Cells& row);
   Result<Int128> start_of_minute(const Cells& row, const WrittenTime& written);

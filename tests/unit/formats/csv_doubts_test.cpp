@@ -111,9 +111,10 @@ TEST(CsvDoubts, AStatusWordMayHaveItsPmusName) {
     const auto contents = parsed(fmt::format(
         "time,{},PMU2 STAT\n1700000000,0000,0000\n1700000001,8000,0000\n1700000002,0000,41E0\n",
         heading));
-    ASSERT_THAT(rows_in(contents),
-                ElementsAre(EndsWith(" 0 0"), EndsWith(" 32768 0"), EndsWith(" 0 16864")));
-    EXPECT_THAT(contents->recordings[0].flags, ElementsAre(0, flag::bad_data, flag::bad_data));
+    ASSERT_THAT(rows_in(contents), ElementsAre(EndsWith(" 0"), EndsWith(" 32768"), EndsWith(" 0"),
+                                               EndsWith(" 0"), EndsWith(" 0"), EndsWith(" 16864")));
+    EXPECT_THAT(contents->recordings[0].flags, ElementsAre(0, flag::bad_data, 0));
+    EXPECT_THAT(contents->recordings[1].flags, ElementsAre(0, 0, flag::bad_data));
   }
   EXPECT_TRUE(
       parsed("time,pump stat,INV_STAT\n1700000000,-1,20000\n")->recordings[0].flags.empty());

@@ -171,14 +171,13 @@ TEST(Csv, AMonthsNameAndAHeadingsZoneAreNeverOverruled) {
   EXPECT_THAT(under("Time CEST"), says("CEST", "give --tz"));
 }
 
-TEST(Csv, AnAngleGetsTheUnitOfItsHeadingOrANote) {
+TEST(Csv, AnAngleGetsTheUnitOfItsHeading) {
   const auto contents =
       read("t,VA_ang_deg,角度（rad）,Angle,Range,temp_deg\n1509950000,1,2,3,4,5\n");
   Lines units;
   for (const Channel& channel : contents->recordings[0].sensor.channels)
     units.push_back(channel.unit);
   EXPECT_THAT(units, ElementsAre("deg", "rad", "", "", ""));
-  EXPECT_THAT(contents->notes, ElementsAre(says("'Angle' has no unit")));
 }
 
 TEST(Csv, NoPartOfATimeIsLeftOutUnseen) {
