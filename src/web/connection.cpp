@@ -17,6 +17,7 @@
 #include "runtime/monitoring/http_text.h"
 #include "runtime/security/tls.h"
 #include "runtime/timing.h"
+#include "web/write_body.h"
 
 namespace freezeframe::web {
 namespace {
@@ -46,6 +47,14 @@ bool may_be_from_a_page(const http::fields& headers) {
          boost::istarts_with(type, "text/plain") || boost::istarts_with(type, "multipart/");
 }
 
+// A header that is given twice is one list.
+std::string content_encoding_in(const http::fields& headers) {
+  std::string list;
+  for (auto [each, end] = headers.equal_range(http::field::content_encoding); each != end; ++each)
+    list.append(list.empty() ? "" : ", ").append(each->value());
+  return list;
+}
+
 Result<Request> request_in(const http::request<http::string_body>& message) {
   runtime::HttpTarget target = TRY(runtime::parse_http_target(message.target()));
   return Request{
@@ -54,7 +63,8 @@ Result<Request> request_in(const http::request<http::string_body>& message) {
       .path = std::move(target.path),
       .query = std::move(target.query),
       .posts = message.method() == http::verb::post,
-      .may_be_from_a_page = may_be_from_a_page(message)};
+      .may_be_from_a_page = may_be_from_a_page(message),
+      .content_encoding = content_encoding_in(message)};
 }
 
 Result<Request> with_client(Request request, const X509& certificate) {

@@ -61,7 +61,7 @@ Result<> Response::flush() {
 }
 
 void Response::refuse(const Error& error) {
-  status = status_of(error.code);
+  if (status == 200) status = status_of(error.code);
   type = json_type;
   headers.clear();
   held_ =

@@ -26,12 +26,12 @@ struct Request {
   std::multimap<std::string, std::string> query;  // Decoded.
   bool posts = false;
   bool may_be_from_a_page = false;  // A browser may have sent it, at any site's bidding.
-  std::optional<Client> client;     // With TLS.
+  std::string content_encoding;
+  std::optional<Client> client;  // With TLS.
 };
 
 // The one page that takes a POST.
 constexpr std::string_view write_path = "/v1/write";
-constexpr std::size_t body_size_max = 32 << 20;
 
 constexpr std::string_view json_type = "application/json";
 constexpr std::string_view text_type = "text/plain; charset=utf-8";
@@ -66,7 +66,8 @@ class Response {
   // The request's body is read only for a handler that wants it, and only before it writes.
   virtual Result<std::string> read_body() = 0;
 
-  // Puts `{"error": ..., "message": ...}` in the place of whatever is held.
+  // Puts `{"error": ..., "message": ...}` in the place of whatever is held. A handler that knows a
+  // better status than the error's own sets it first.
   void refuse(const Error& error);
 
  protected:

@@ -1,3 +1,8 @@
+# It faces the network, so it is the system's and gets its fixes, as OpenSSL is.
+find_library(z_shared libz.so REQUIRED)
+find_library(z_archive libz.a)
+target_link_libraries(${library} PUBLIC $<IF:${links_archives},${z_archive},${z_shared}>)
+
 # The console's files go into the program.
 set(type_of.html "text/html")
 set(type_of.css "text/css")

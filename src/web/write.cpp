@@ -6,6 +6,7 @@
 #include "text/time_text.h"
 #include "web/routes.h"
 #include "web/timing.h"
+#include "web/write_body.h"
 #include "write/line_writer.h"
 
 namespace freezeframe::web {
@@ -60,7 +61,13 @@ Result<> serve_write(const Request& request, Call& call) {
   options.hooks = &hooks;
   const Allowance::Share turn = TRY(call.site.writes_in_progress.take(call.response.guest_name));
 
-  const Descriptor input = TRY(as_file(TRY(call.response.read_body())));
+  const Result<Coding> coding = parse_coding(request.content_encoding);
+  if (!coding) {
+    call.response.status = 415;
+    return fail(coding.error());
+  }
+  std::string body = TRY(call.response.read_body());
+  const Descriptor input = TRY(as_file(TRY(lines_in(std::move(body), *coding))));
   call.response.type = "application/x-ndjson";
   Answers answers{call.response};
   std::FILE* output = ::fopencookie(&answers, "w", {.write = Answers::write});

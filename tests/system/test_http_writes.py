@@ -1,9 +1,11 @@
 """`POST /v1/write`."""
 
+import gzip
 import http.client
 import json
 import ssl
 import subprocess
+import zlib
 from typing import Any
 
 from harness import PATIENCE_S, Cluster
@@ -38,6 +40,28 @@ def test_each_line_gets_its_verdict(trio: Cluster) -> None:
                                    input=many, text=True, timeout=PATIENCE_S)
     assert text.count('"saved"') == 40_000
     assert [each["values"]["v"] for each in picture(trio, "now")] == [1, 39_999]
+
+
+def test_a_body_may_be_compressed_or_an_array(trio: Cluster) -> None:
+    connection = connect(Site(trio, "--allow-writes"))
+    array = json.dumps([record("a", 1), {"sensor": "a"}, record("b", 2)], indent=2).encode()
+    for coding, body in (("identity", array), ("gzip", gzip.compress(array)),
+                         ("deflate", zlib.compress(array))):
+        code, answers = post(connection, body, headers={"Content-Encoding": coding})
+        assert (code, [each["status"] for each in answers]) == (200, ["saved", "invalid", "saved"])
+    assert [each["values"]["v"] for each in picture(trio, "now")] == [1, 2]
+
+
+def test_a_body_that_cannot_be_read_is_refused(trio: Cluster) -> None:
+    site = Site(trio, "--allow-writes")
+    line = LINE.encode()
+    for coding, body, expected, why in (
+            ("zstd", line, 415, "gzip"), ("identity", b"cpu,host=a v=1", 400, "no record"),
+            ("gzip", gzip.compress(line * 99)[:-3], 400, "ends too soon"),
+            ("gzip", gzip.compress(line * 20_000) * 4000, 400, "once decompressed")):
+        status, [answer] = post(connect(site), body, headers={"Content-Encoding": coding})
+        assert status == expected and why in answer["message"]
+    assert picture(trio, "now") == []
 
 
 def test_without_tls_it_only_reads_unless_told_otherwise(trio: Cluster) -> None:
