@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <iostream>
 #include <sstream>
@@ -42,7 +43,7 @@ int exit_code(ErrorCode code) {
 }
 
 // An error may quote a user's text, which must not steer the terminal.
-std::string printable(const std::string& message) {
+std::string printable_lines(const std::string& message) {
   std::string text;
   std::istringstream lines(message);
   for (std::string line; std::getline(lines, line);) {
@@ -54,8 +55,9 @@ std::string printable(const std::string& message) {
 
 int report(const Error& error) {
   const bool plain = error.code == ErrorCode::failed;
-  fmt::print(stderr, "freezeframe: {}{}{}", plain ? "" : name_of(error.code), plain ? "" : ": ",
-             printable(error.message));
+  // Unlike fmt::print, this does not throw if nobody reads it.
+  std::cerr << fmt::format("freezeframe: {}{}{}", plain ? "" : name_of(error.code),
+                           plain ? "" : ": ", printable_lines(error.message));
   return exit_code(error.code);
 }
 
@@ -64,6 +66,13 @@ bool is_bulk_work(std::string_view command) {
   constexpr std::array bulk{"range", "summary", "events", "gaps",   "export",
                             "late",  "import",  "backup", "restore"};
   return std::ranges::count(bulk, command) != 0;
+}
+
+// What these print is only a log, so they go on without its reader. Any other command ends quietly
+// when its reader does, as after `| head`.
+bool is_service(std::string_view command) {
+  constexpr std::array services{"node", "collector", "gateway", "serve", "publish"};
+  return std::ranges::count(services, command) != 0;
 }
 
 using Actions = std::vector<std::pair<const CLI::App*, Action>>;
@@ -100,14 +109,19 @@ int run(int argc, char** argv) {
     }
     std::ostringstream complaint;
     const int code = app.exit(error, std::cout, complaint);
-    fmt::print(stderr, "{}", printable(complaint.str()));
+    fmt::print(stderr, "{}", printable_lines(complaint.str()));
     return code == 0 ? 0 : exit_code(ErrorCode::usage);
   }
   for (const auto& [sub, action] : actions) {
     if (!sub->parsed()) continue;
     if (is_bulk_work(sub->get_name())) runtime::yield_to_live_path(5);
+    if (is_service(sub->get_name())) {
+      std::signal(SIGPIPE, SIG_IGN);
+      std::signal(SIGXFSZ, SIG_IGN);  // The log is a file, and has reached the limit on its size.
+    }
     const Result<> result = action();
     if (!result) return report(result.error());
+    if (is_service(sub->get_name())) return 0;
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
       return report({ErrorCode::failed, "the output could not be written in full"});
     }

@@ -1,3 +1,5 @@
+#include <iostream>
+
 #include "command.h"
 #include "web/routes.h"
 #include "web/server.h"
@@ -25,10 +27,11 @@ Result<> run(const Options& options) {
   web::Server server = TRY(web::Server::listen(admin->cluster(), *address));
   web::Site site(std::move(admin), options.dataset);
   site.allows_writes = options.allow_writes;
+  // Unlike fmt::print, a stream does not throw if nobody reads it.
   if (const Result<std::string> url = server.url()) {
-    fmt::print(stderr, "The console is at {}\n", *url);
+    std::cerr << fmt::format("The console is at {}\n", *url);
   } else {
-    fmt::print(stderr, "Listening at {}, but {}\n", address->text(), url.error().message);
+    std::cerr << fmt::format("Listening at {}, but {}\n", address->text(), url.error().message);
   }
   server.run(std::bind_front(web::route, std::ref(site)));
 }

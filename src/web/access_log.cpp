@@ -1,5 +1,6 @@
 #include "web/access_log.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdio>
 #include <future>
@@ -36,6 +37,11 @@ class LineWriter {
     return written.wait_until(deadline) == std::future_status::ready && written.get();
   }
 
+  bool is_writing() {
+    const std::lock_guard lock(mutex_);
+    return !line_.empty();
+  }
+
  private:
   [[noreturn]] void run() {
     std::unique_lock lock(mutex_);
@@ -57,6 +63,14 @@ class LineWriter {
   std::promise<bool> written_;
 };
 
+// Never destroyed, since its thread may be stuck in a write when the process ends.
+LineWriter& the_writer() {
+  static auto* const writer = new LineWriter;
+  return *writer;
+}
+
+std::atomic<bool> last_line_failed = false;
+
 // A console asks for the two that are left out every second, and they have no records.
 bool is_logged(const Request& request) {
   return request.path.starts_with("/v1/") && request.path != "/v1/status" &&
@@ -72,9 +86,13 @@ bool write_line(const Request& request, std::string_view event, const Json& deta
             {"certificate", request.client->serial},
             {"page", request.path}};
   line.update(details);
-  // Never destroyed, since its thread may be stuck in a write when the process ends.
-  static auto* const writer = new LineWriter;
-  return writer->write(json_line(line));
+  const bool is_written = the_writer().write(json_line(line));
+  last_line_failed = !is_written;
+  return is_written;
+}
+
+Result<> fail_to_log() {
+  return fail(ErrorCode::unavailable, "the server cannot write its log of requests");
 }
 
 }  // namespace
@@ -83,8 +101,15 @@ Result<> log_request(const Request& request) {
   if (!is_logged(request)) return {};
   Json query = Json::object();
   for (const auto& [name, value] : request.query) query[name].push_back(value);
-  if (write_line(request, "request", {{"query", query}})) return {};
-  return fail(ErrorCode::unavailable, "the server cannot write its log of requests");
+  return write_line(request, "request", {{"query", query}}) ? Result<>() : fail_to_log();
+}
+
+// A load balancer sends no reads to an unhealthy server, so this tries a line of its own.
+Result<> check_log(const Request& request) {
+  if (!last_line_failed) return {};
+  return !the_writer().is_writing() && write_line(request, "log_resumed", Json::object())
+             ? Result<>()
+             : fail_to_log();
 }
 
 void log_refusal(const Request& request, const Error& error) {

@@ -9,6 +9,9 @@ namespace freezeframe::web {
 // Before it is answered. It fails if the line cannot be written within 5 s.
 Result<> log_request(const Request& request);
 
+// Fails for as long as `log_request` would.
+Result<> check_log(const Request& request);
+
 void log_refusal(const Request& request, const Error& error);
 
 }  // namespace freezeframe::web

@@ -23,6 +23,8 @@ def test_requests_are_refused_until_the_log_is_read(make_cluster: Callable[..., 
     cluster("cert", "nora", "--role", "reader", "--out", cluster.dir / "certs/nora.pem")
     site = UnreadSite(cluster)
     eventually(lambda: b"cannot write its log" in site.ask("nora", "at", t="x" * 6000)[1])
+    assert site.open("nora", "/healthz").status == 503
     site.is_read.set()
+    eventually(lambda: site.open("nora", "/healthz").status == 200)  # With no read in between.
     eventually(lambda: site.ask("nora", "sensors")[0] == 200)
     eventually(lambda: "/v1/sensors" in [line.get("page") for line in list(site.log)])
