@@ -37,6 +37,19 @@ class MemoryDisk::MemoryFile : public File {
     return disk_.is_cached() && read(offset, into) == into.size();
   }
 
+  Result<std::size_t> read_from_disk(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    ++reads_from_disk;
+    const std::size_t size = TRY(read(offset, into));
+    if (hidden_damage && *hidden_damage - offset < size) into[*hidden_damage - offset] ^= 1U;
+    return size;
+  }
+
+  void drop_cached() override {
+    if (!hidden_damage) return;
+    synced_.at(*hidden_damage) = bytes_.at(*hidden_damage) ^= 1U;
+    hidden_damage.reset();
+  }
+
   Result<> write(std::uint64_t offset, ByteSpan bytes) override {
     TRY(disk_.allow_change(growth_to(offset + bytes.size())));
     overwrite(bytes_, offset, bytes);
@@ -75,6 +88,9 @@ class MemoryDisk::MemoryFile : public File {
   }
 
   const Bytes& bytes() const { return bytes_; }
+
+  std::optional<std::size_t> hidden_damage;  // An offset.
+  std::size_t reads_from_disk = 0;
 
  private:
   std::uint64_t growth_to(std::uint64_t size) const {
@@ -162,6 +178,14 @@ std::map<std::string, Bytes> MemoryDisk::files() const {
 
 void MemoryDisk::put(const std::string& path, Bytes bytes) {
   durable_[path] = files_[path] = std::make_shared<MemoryFile>(*this, std::move(bytes));
+}
+
+void MemoryDisk::damage_beneath_cache(const std::string& path, std::size_t offset) {
+  files_.at(path)->hidden_damage = offset;
+}
+
+std::size_t MemoryDisk::reads_from_disk(const std::string& path) const {
+  return files_.at(path)->reads_from_disk;
 }
 
 std::uint64_t MemoryDisk::used_bytes() const {

@@ -35,6 +35,11 @@ class MemoryDisk : public Disk {
   std::map<std::string, Bytes> files() const;
   void put(const std::string& path, Bytes bytes);
 
+  // Flips a bit on the disk, while the cache keeps a sound copy.
+  void damage_beneath_cache(const std::string& path, std::size_t offset);
+  // How many reads of that file have gone past the cache.
+  std::size_t reads_from_disk(const std::string& path) const;
+
   std::uint64_t used_bytes() const;
   std::uint64_t bytes_read() const { return bytes_read_; }
 

@@ -24,6 +24,10 @@ class FaultyDisk::FaultyFile : public File {
   Result<std::size_t> read(std::uint64_t offset, std::span<std::uint8_t> into) override {
     return real_->read(offset, into);
   }
+  Result<std::size_t> read_from_disk(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    return real_->read_from_disk(offset, into);
+  }
+  void drop_cached() override { real_->drop_cached(); }
   Result<std::uint64_t> size() override { return real_->size(); }
 
   Result<> write(std::uint64_t offset, ByteSpan bytes) override {

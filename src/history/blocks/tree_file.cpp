@@ -122,8 +122,12 @@ Result<FileRef> TreeFileWriter::save(const Folder& folder, std::uint8_t level, T
 }
 
 Result<TreeFile> TreeFile::open(const Folder& folder, const FileRef& ref) {
+  return open(TRY(open_file(folder, ref)), ref);
+}
+
+Result<TreeFile> TreeFile::open(std::shared_ptr<File> opened, const FileRef& ref) {
   TreeFile file;
-  file.file_ = TRY(open_file(folder, ref));
+  file.file_ = std::move(opened);
   file.buffer_.resize(ref.contents_size);
   TRY(read_exactly(*file.file_, ref.size - ref.contents_size, file.buffer_));
   file.contents_ = TRY(parse_contents(ref, file.buffer_));
@@ -143,8 +147,12 @@ Result<> TreeFile::check(const FileRef& ref, ByteSpan bytes) {
 }
 
 Result<> TreeFile::check(const Folder& folder, const FileRef& ref) {
+  return check(TRY(open_file(folder, ref)), ref);
+}
+
+Result<> TreeFile::check(std::shared_ptr<File> opened, const FileRef& ref) {
   constexpr std::size_t bytes_at_once = 512 << 10;
-  TreeFile file = TRY(open(folder, ref));
+  TreeFile file = TRY(open(std::move(opened), ref));
   const std::size_t parts = file.contents_.part_sizes.size();
   for (std::size_t first = 0, last = 0; first < parts; first = last) {
     while (last < parts && file.offsets_[last] - file.offsets_[first] < bytes_at_once) ++last;

@@ -88,6 +88,7 @@ class TreeFile {
   // Checks all the bytes of a file, and of one on disk.
   static Result<> check(const FileRef& ref, ByteSpan bytes);
   static Result<> check(const Folder& folder, const FileRef& ref);
+  static Result<> check(std::shared_ptr<File> opened, const FileRef& ref);
   static Result<> save_copy(const Folder& folder, const FileRef& ref, ByteSpan bytes);
 
   const FileContents& contents() const { return contents_; }
@@ -103,6 +104,8 @@ class TreeFile {
   void prefetch(const std::vector<std::size_t>& firsts, std::size_t count);
 
  private:
+  static Result<TreeFile> open(std::shared_ptr<File> opened, const FileRef& ref);
+
   std::shared_ptr<File> file_;
   FileContents contents_;
   std::vector<std::uint64_t> offsets_;  // Of each part, and of the end of the last.

@@ -1,6 +1,8 @@
-// Reads everything back, slowly, so that damage is mended before a second replica suffers it too.
+// Reads everything back from the disk, slowly, so that damage is mended before a second replica
+// suffers it too. It checks each new file once, and between those it makes passes over all of them.
 #pragma once
 
+#include "history/repair/scrub_order.h"
 #include "history/replica_store.h"
 
 namespace freezeframe::storage {
@@ -14,21 +16,35 @@ class Scrubber {
   Uptime on_turn(Now now);
 
  private:
-  void check_next_file(const std::vector<FileRef>& roots, Instant& checked_through);
-  bool check_next_late_file();
+  enum class State {
+    started,   // The log has only just been read, and a restart has more pressing work.
+    unplaced,  // The place that the last run saved has yet to be read.
+    idle,      // No job is running.
+    busy,
+    paused,  // A job has just ended. The next turn starts the pause that it has earned.
+  };
+
+  void load_place();
+  bool check_new_file();
+  void go_on_with_pass(Now now);
+  void check_file(FileKind kind, ScrubOrder order);
   bool check_next_batches();
+  void end_pass();
+  void pause_for(Duration pause);
 
   ReplicaStore& store_;
   const std::function<void(const FileRef&)> on_damaged_;
-  std::optional<Uptime> due_;
-  Duration pause_{};  // Earned by the job that has just ended.
-  bool job_ = false;
+  State state_ = State::started;
+  Uptime due_ = long_ago;
+  Duration pause_{};
 
-  // A pass goes through the tree by time, and then through the log by stream.
-  Instant rollups_checked_through_ = beginning_of_time;
-  Instant checked_through_ = beginning_of_time;
-  std::optional<Instant> pass_ends_;
-  std::optional<FileName> late_checked_;
+  ScrubPlace place_;
+  Uptime pass_due_ = long_ago;
+  // An earlier run began this pass. The disk may have been harmed since, so no rest follows it.
+  bool pass_is_resumed_ = false;
+  int new_files_in_a_row_ = 0;
+
+  // After the files, a pass goes through the log by stream.
   StreamId stream_{};
   std::uint64_t number_ = 0;
   std::uint64_t last_number_ = 0;  // Held when the pass got to this stream, so that it ends.

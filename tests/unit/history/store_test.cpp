@@ -494,8 +494,9 @@ TEST(Store, RetentionKeepsTheDiskLevelAndADroppedHoldFreesIt) {
   rig.configure(traffic.config);
   const auto bytes_after = [&](int rounds) {
     for (int round = 0; round < rounds; ++round, traffic.feed(rig)) traffic.grow(10);
+    auto files = rig.disk.files();
     EXPECT_EQ(rig->usage().stored_bytes,
-              rig.disk.used_bytes() - 2 * rig.disk.files()["group/base"].size());
+              rig.disk.used_bytes() - 2 * files["group/base"].size() - files["group/scrub"].size());
     return rig.disk.used_bytes();
   };
   const std::uint64_t held = bytes_after(150);

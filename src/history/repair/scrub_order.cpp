@@ -1,0 +1,87 @@
+#include "history/repair/scrub_order.h"
+
+#include "history/reading/remote_files.h"
+
+namespace freezeframe::storage {
+namespace {
+
+FilePosition position_of(const FileRef& file) { return {file.to, file.level}; }
+FilePosition position_of(const LateRef& late) {
+  return {late.logged.greatest, raw(late.file.name)};
+}
+
+const std::vector<FileRef>& roots_of(const Base& base, FileKind kind) {
+  return kind == FileKind::rollups ? base.rollups.roots : base.roots;
+}
+
+std::optional<std::vector<FileRef>> children_of(const Tree& tree, const FileRef& index) {
+  if (is_for_the_tier(tree.folder(), index)) return std::nullopt;
+  const Result<TreeFile> file = TreeFile::open(tree.folder(), index);
+  return file ? std::optional(file->contents().children) : std::nullopt;
+}
+
+std::optional<NextFile> first_after(const Tree& tree, const std::vector<FileRef>& files,
+                                    FilePosition position) {
+  for (const FileRef& ref : files) {
+    if (position_of(ref) <= position || !tree.base().keeps(ref)) continue;
+    const auto children = ref.has_children() ? children_of(tree, ref) : std::nullopt;
+    const auto child = children ? first_after(tree, *children, position) : std::nullopt;
+    return child.value_or(NextFile{ref, position_of(ref)});
+  }
+  return std::nullopt;
+}
+
+std::optional<NextFile> last_before(const Tree& tree, const std::vector<FileRef>& files,
+                                    FilePosition position) {
+  for (auto ref = files.rbegin(); ref != files.rend(); ++ref) {
+    if (!tree.base().keeps(*ref)) continue;
+    if (position_of(*ref) < position) return NextFile{*ref, position_of(*ref)};
+    if (!ref->has_children() || ref->from >= position.through) continue;
+    const auto children = children_of(tree, *ref);
+    if (!children) return NextFile{*ref, after_all_at(ref->from)};
+    if (const auto child = last_before(tree, *children, position)) return child;
+  }
+  return std::nullopt;
+}
+
+std::optional<NextFile> next_late_file(const Base& base, ScrubOrder order, FilePosition position) {
+  const auto precedes = [order](FilePosition one, FilePosition other) {
+    return order == ScrubOrder::oldest_first ? one < other : other < one;
+  };
+  std::optional<NextFile> next;
+  for (const LateRef& late : base.late.files) {
+    const FilePosition own = position_of(late);
+    if (precedes(position, own) && (!next || precedes(own, next->position)))
+      next = {late.file, own};
+  }
+  return next;
+}
+
+}  // namespace
+
+std::optional<NextFile> next_file(const Tree& tree, FileKind kind, ScrubOrder order,
+                                  FilePosition position) {
+  if (kind == FileKind::late) return next_late_file(tree.base(), order, position);
+  const std::vector<FileRef>& roots = roots_of(tree.base(), kind);
+  return order == ScrubOrder::oldest_first ? first_after(tree, roots, position)
+                                           : last_before(tree, roots, position);
+}
+
+std::optional<FilePosition> newest_position(const Base& base, FileKind kind) {
+  std::optional<FilePosition> newest;
+  if (kind == FileKind::late) {
+    for (const LateRef& late : base.late.files)
+      newest = std::max(newest, std::optional(position_of(late)));
+  } else {
+    for (const FileRef& root : roots_of(base, kind)) {
+      if (base.keeps(root)) newest = position_of(root);
+    }
+  }
+  return newest;
+}
+
+bool is_for_the_tier(const Folder& folder, const FileRef& ref) {
+  return folder.tier && is_absent(folder, ref.name);
+}
+
+}  // namespace freezeframe::storage
