@@ -1,5 +1,7 @@
 #include "text/firing_printer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "text/rows.h"
@@ -18,7 +20,8 @@ const std::string& FiringNames::of(const Firing& firing) const {
   return dataset_.find(firing.sensor)->name;
 }
 
-std::string print_firings(const Dataset& dataset, Notation notation, std::size_t most) {
+std::string print_firings(const Dataset& dataset, Notation notation, std::size_t most,
+                          FiringColumns columns) {
   std::vector<std::pair<const Firing*, const Trigger*>> firings;
   for (const Firing& firing : dataset.firings) {
     const auto trigger = std::ranges::find(dataset.triggers, firing.trigger, &Trigger::id);
@@ -30,15 +33,28 @@ std::string print_firings(const Dataset& dataset, Notation notation, std::size_t
   firings.resize(std::min(firings.size(), most));
 
   const FiringNames names(dataset);
-  RowPrinter rows(notation,
-                  {"trigger", "stamp", "sensor", "channel", "value", "from", "to", "held"});
+  std::vector<std::string> headings{"trigger", "stamp", "sensor", "channel",
+                                    "value",   "from",  "to",     "held"};
+  if (columns == FiringColumns::with_details)
+    headings.insert(headings.end(), {"current_name", "derive"});
+  RowPrinter rows(notation, std::move(headings));
   for (const auto& [firing, trigger] : firings) {
     std::string value;
     append_number(value, firing->value, notation);
     const bool is_held = std::ranges::count(dataset.holds, firing->hold, &EventHold::id) > 0;
-    rows.add({rows.text(trigger->name), rows.instant(firing->stamp), rows.text(names.of(*firing)),
-              rows.text(firing->channel), value, rows.instant(firing->stamp - trigger->before),
-              rows.instant(firing->stamp + trigger->after), is_held ? "true" : "false"});
+    std::vector<std::string> cells{rows.text(trigger->name),
+                                   rows.instant(firing->stamp),
+                                   rows.text(names.of(*firing)),
+                                   rows.text(firing->channel),
+                                   value,
+                                   rows.instant(firing->stamp - trigger->before),
+                                   rows.instant(firing->stamp + trigger->after),
+                                   is_held ? "true" : "false"};
+    if (columns == FiringColumns::with_details) {
+      cells.push_back(rows.text(dataset.find(firing->sensor)->name));
+      cells.push_back(rows.text(fmt::format("{}", fmt::join(trigger->derive, "; "))));
+    }
+    rows.add(std::move(cells));
   }
   return rows.take();
 }

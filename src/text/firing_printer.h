@@ -19,6 +19,11 @@ class FiringNames {
   std::multimap<SensorId, const LabelChange*> changes_;
 };
 
-std::string print_firings(const Dataset& dataset, Notation notation, std::size_t most = SIZE_MAX);
+// The details are what a read needs in order to show a firing again: the present name of its
+// sensor, and its trigger's derived channels.
+enum class FiringColumns : bool { usual, with_details };
+
+std::string print_firings(const Dataset& dataset, Notation notation, std::size_t most = SIZE_MAX,
+                          FiringColumns columns = FiringColumns::usual);
 
 }  // namespace freezeframe

@@ -83,6 +83,7 @@ Result<> serve_extent(Call& call) {
 Result<> serve_firings(Call& call) {
   const std::size_t limit = TRY(call.query.take_number("limit")).value_or(UINT_MAX);
   const std::string format = call.query.take("format").value_or("json");
+  const FiringColumns columns{TRY(call.query.take_flag("details"))};
   const std::string name = call.take_dataset();
   TRY(call.query.finish());
   if (format != "json" && format != "csv")
@@ -90,7 +91,7 @@ Result<> serve_firings(Call& call) {
   const auto dataset = TRY(TRY(call.reader_of(name))->catalog_now({.counts = true})).dataset;
   call.response.type = format == "csv" ? "text/csv; charset=utf-8" : "application/x-ndjson";
   return call.response.write(
-      print_firings(*dataset, format == "csv" ? Notation::csv : Notation::json, limit));
+      print_firings(*dataset, format == "csv" ? Notation::csv : Notation::json, limit, columns));
 }
 
 Result<> serve_audit(Call& call) {

@@ -53,8 +53,7 @@ def test_a_firing_shows_its_sensor_whatever_was_plotted(trio: Cluster, console: 
     write(trio, record("relay", 9))
     console.open(Site(trio).url, list="firings", follow=600, plot=names, channel="")
     console.click("#firings td button")
-    assert console.view()["plot"] == [*names[1:], "relay"] and "channel=" not in (
-        console.driver.current_url)
+    assert console.view()["plot"] == ["relay"] and "channel=" not in console.driver.current_url
 
 
 def test_a_search_finds_a_name_with_an_equals_sign_and_downloads_all(trio: Cluster,

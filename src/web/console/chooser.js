@@ -34,19 +34,22 @@ export function searchFilter() {
 // Sensors that have just been ticked, and whose channels are not known yet.
 const arriving = new Set();
 
-// The channels that only those have. Nobody has unticked them.
+// Channels that were unticked when they were last listed. They stay so for the next sensor.
+const unticked = new Set();
+
+// The channels of those sensors that nobody has unticked.
 function channelsOfArrivals(plotted) {
   const namesOf = (isNew) => plotted.filter(({ name }) => arriving.has(name) === isNew).flatMap(({ channels }) => channels.map(({ name }) => name));
   const [fresh, known] = [namesOf(true), namesOf(false)];
   arriving.clear();
-  return fresh.filter((name) => !known.includes(name));
+  return fresh.filter((name) => !known.includes(name) && !unticked.has(name));
 }
 
 // If there is no room, the sensor that was plotted first gives way.
-export function plotSensor(name, fields = {}) {
+export function plotSensor(name) {
   const plot = view.plot ?? [];
   if (!plot.includes(name)) arriving.add(name);
-  change({ ...fields, plot: plot.includes(name) ? plot : [...plot, name].slice(-PLOTTED_MAX) });
+  change({ plot: plot.includes(name) ? plot : [...plot, name].slice(-PLOTTED_MAX) });
 }
 
 function choice(name, aside, properties) {
@@ -113,6 +116,7 @@ export class Chooser {
   update(age) {
     const { dataset } = view;
     if (dataset !== this.#dataset) this.page = null;
+    if (dataset !== this.#dataset || view.channel === null) unticked.clear();
     this.#dataset = dataset;
     if (view.plot === null && this.page?.length) return change({ plot: [this.page[0].name] }, { minor: true });
     fill(byId("search"), view.search);
@@ -154,10 +158,13 @@ export class Chooser {
     }
     const numeric = [...all.keys()].filter((name) => all.get(name).some(isNumeric));
     const chosen = numeric.filter((name) => view.channel?.includes(name) ?? true);
+    for (const name of numeric) unticked[chosen.includes(name) ? "delete" : "add"](name);
+    // Channels that only other sensors have stay chosen, for when those are plotted again.
+    const allBut = (name) => (view.channel ?? chosen).filter((each) => each !== name);
     const item = ([name, alike]) => choice(name, [...new Set(alike.map(unitOf))].join(", "), {
       checked: chosen.includes(name),
       disabled: !numeric.includes(name),
-      onchange: ({ target }) => change({ channel: target.checked ? [...chosen, name] : chosen.filter((each) => each !== name) }),
+      onchange: ({ target }) => change({ channel: target.checked ? [...allBut(name), name] : allBut(name) }),
     });
     fillList(this.channels.content, [chosen, ...all], () => [...all].map(item));
     const unknown = (view.plot ?? []).filter((name) => !this.plotted.some((each) => each.name === name));

@@ -32,8 +32,8 @@ class Poll {
   #heardAt = Date.now();
   #asking = null;
 
-  constructor(page, onAnswer) {
-    Object.assign(this, { page, onAnswer });
+  constructor(page, onAnswer, parameters = () => ({ dataset: view.dataset })) {
+    Object.assign(this, { page, onAnswer, parameters });
   }
 
   get age() { return Math.abs(Date.now() - this.#heardAt); }
@@ -45,7 +45,7 @@ class Poll {
     this.#asking = asking;
     const askedAt = Date.now();
     const giveUp = setTimeout(() => asking.abort(), 2 * TRUSTED_MS);
-    const outcome = await probe(this.page, { dataset: view.dataset }, asking.signal)
+    const outcome = await probe(this.page, this.parameters(), asking.signal)
       .then((value) => ({ value, error: null }), (error) => ({ error }));
     clearTimeout(giveUp);
     if (asking !== this.#asking) return;
@@ -70,8 +70,10 @@ export class Health {
   constructor(render) {
     this.status = new Poll("status", () => {
       if (this.status.current) noteServerTime(parseInstant(this.status.current.now));
+      if (this.status.error?.code === "not_found") this.usualStatus.ask();
       render();
     });
+    this.usualStatus = new Poll("status", render, () => ({})); // Of the server's own dataset.
     this.extent = new Poll("extent", render);
     setInterval(() => {
       this.status.ask();
@@ -82,6 +84,11 @@ export class Health {
     document.addEventListener("visibilitychange", render);
   }
 
+  // Their names, even if the dataset that is asked for is not among them.
+  get datasets() {
+    return ((this.status.error?.code === "not_found" && this.usualStatus.value) || this.status.value)?.datasets;
+  }
+
   get archive() {
     const status = this.status.value;
     return this.limited ? status.archive : status?.lateness_ms === null && status.groups.length > 0;
@@ -90,10 +97,13 @@ export class Health {
   // The credential is for some sensors only, and shows nothing of the cluster.
   get limited() { return Boolean(this.status.value?.only_sensors); }
 
-  // The dataset's first and last records and its frontier, as last known.
+  // The dataset's first and last records, its frontier, and any separate spans, as last known.
   get bounds() {
-    const { first, last, stable } = this.extent.value ?? {};
-    return stable && { first: parseInstant(first), last: parseInstant(last), stable: parseInstant(stable) };
+    const { first, last, stable, spans } = this.extent.value ?? {};
+    return stable && {
+      first: parseInstant(first), last: parseInstant(last), stable: parseInstant(stable),
+      spans: spans?.map((ends) => ends.map((end) => parseInstant(end))),
+    };
   }
 
   update() {

@@ -4,6 +4,7 @@ import { searchFilter } from "./chooser.js";
 import { definitionsUsedBy, expressionsIn } from "./derived.js";
 import { byId, counted, fill, html, row, say, span, table } from "./page.js";
 import { flagWords, sensorLink } from "./picture.js";
+import { readEach, whyNoParts } from "./readable.js";
 import { keepDigits, offerDownload, Panel, readRows } from "./server.js";
 import { describe, parseInstant, showInstant, toMs } from "./time.js";
 import { change, view } from "./view.js";
@@ -24,11 +25,19 @@ function eventsTable(events, scene) {
 }
 
 function gapsTable(gaps, scene) {
-  return table(["Sensor", "From", "To", "Length", "Late records"], gaps.map((gap) => {
+  const withLate = gaps.some((gap) => "late_records" in gap);
+  return table(["Sensor", "From", "To", "Length", ...withLate ? ["Late records"] : []], gaps.map((gap) => {
     const [from, to] = [parseInstant(gap.from), parseInstant(gap.to)];
     return row([sensorLink(gap.sensor), instantLink(from, scene), instantLink(to, scene), describe(toMs(to - from)),
-      span(gap.late_records ? "late" : "faint", gap.late_records || "none")]);
+      ...withLate ? [span(gap.late_records ? "late" : "faint", gap.late_records || "none")] : []]);
   }));
+}
+
+// The answers for the parts of a window, as one.
+function joinRows({ answers, leftOut }) {
+  const rows = answers.flat();
+  const any = (name) => answers.map((answer) => answer[name]).find(Boolean);
+  return Object.assign(rows.slice(0, ROWS_MAX), { leftOut, more: any("more") || rows.length > ROWS_MAX, lacksLate: any("lacksLate"), inDoubt: any("inDoubt") });
 }
 
 class List {
@@ -38,12 +47,15 @@ class List {
   constructor(page, noun, makeTable, revive) {
     Object.assign(this, { page, makeTable });
     this.panel = new Panel(byId(page), {
-      load: (query, _, signal) => readRows(page, query, signal, { most: ROWS_MAX, revive }),
+      load: async (query, { parts }, signal) =>
+        joinRows(await readEach(parts, (part) => readRows(page, { ...query, ...part }, signal, { most: ROWS_MAX, revive }))),
       show: (rows, _, scene) => {
         this.#rows = rows;
         this.#fill(scene);
         const among = view.search ? "among the sensors found" : "among all sensors";
-        const flaws = [rows.more && "there are more: zoom in, or download them", !view.late && rows.lacksLate, rows.inDoubt].filter(Boolean);
+        const flaws = [scene.cut && "only where records are kept", rows.leftOut && `a span is left out: ${rows.leftOut}`,
+          (rows.more || scene.unread.length) && "there are more: zoom in, or download them",
+          !view.late && rows.lacksLate, rows.inDoubt].filter(Boolean);
         say(this.panel.note, [`${counted(rows.length, noun)} ${among}`, ...flaws].join(" · "), flaws.length ? "warn" : "");
       },
       clear: () => {
@@ -59,11 +71,11 @@ class List {
   }
 
   update(scene, parameters) {
-    const { read, t0, t1 } = scene;
-    const query = t0 < t1 && { ...read, ...searchFilter(), ...parameters, t0, t1 };
-    offerDownload(this.page, this.page, query && { ...query, format: "csv" });
+    const { read, parts } = scene;
+    const query = { ...read, ...searchFilter(), ...parameters };
+    offerDownload(this.page, this.page, parts.length === 1 && { ...query, ...parts[0], format: "csv" });
     if (view.list !== this.page) return this.panel.rest("");
-    if (!query) return this.panel.rest("The dataset has no stable records in this window.");
+    if (parts.length === 0) return this.panel.rest(whyNoParts(scene));
     if (this.#rows && this.#marked !== view.at) this.#fill(scene);
     this.panel.update([scene.wanted, view.search, parameters], scene.age, query, scene);
   }
@@ -83,7 +95,6 @@ export class Lists {
     fill(byId("where"), view.where);
     const where = expressionsIn(view.where);
     this.events.update(scene, { ...scene.late, where, derive: definitionsUsedBy(view.where) });
-    // Late records may come for a gap at any time, whatever the revision.
-    this.gaps.update({ ...scene, age: [scene.age, scene.slowAge] }, {});
+    this.gaps.update(scene, scene.late);
   }
 }

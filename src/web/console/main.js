@@ -3,6 +3,7 @@
 
 import { Chooser } from "./chooser.js";
 import { showCluster } from "./cluster.js";
+import "./downloads.js";
 import { Firings } from "./firings.js";
 import { Health } from "./health.js";
 import { Lists } from "./lists.js";
@@ -10,6 +11,7 @@ import { byId } from "./page.js";
 import { Phasors } from "./phasors.js";
 import { Picture } from "./picture.js";
 import { Plots } from "./plots.js";
+import { noteExpired, readableParts } from "./readable.js";
 import { newestRevisions } from "./server.js";
 import { floorTo, fromMs, greatest, least, roundStep, SECOND } from "./time.js";
 import { change, damage, openDataset, view, watchView } from "./view.js";
@@ -17,10 +19,6 @@ import { chooseWindow, EARLIEST, Window } from "./window.js";
 
 // The catalogue and the late log may change at any time, and are read again this often.
 const SLOW_RENEWAL_MS = 5000;
-
-// Expiry moves in steps of up to a minute, and may take one while a read is on its way.
-const MARGIN_MAX = 70n * SECOND;
-const RETREATS_MAX = 3n;
 
 watchView(render);
 const health = new Health(render);
@@ -32,40 +30,21 @@ const lists = new Lists();
 const phasors = new Phasors();
 const firings = new Firings();
 
-const expiring = new Set(); // The datasets of which a read has been refused as expired.
-
-// How often expiry has overtaken the reads of one window, and where they have started since.
-let edge = { window: null, retreats: 0n, start: null };
-
 const slowAge = () => Math.floor(Date.now() / SLOW_RENEWAL_MS);
-
-// The part that can be read. Unless some has expired, late records may lie before the first.
-// Each retreat leaves out half of the rest, up to what is about to expire.
-function readableFrom(from, to, { first, stable }) {
-  const window = `${view.dataset} ${view.follow ?? [from, to]}`;
-  if (window !== edge.window) edge = { window, retreats: 0n, start: null };
-  if (!expiring.has(view.dataset)) return from;
-  const oldest = (first ?? stable) - 1n;
-  const kept = stable - oldest;
-  const safe = oldest + least(kept - (kept >> edge.retreats), MARGIN_MAX);
-  const start = greatest(from, safe < to ? safe : oldest);
-  edge.start ??= start;
-  return start;
-}
 
 function sceneIn(bounds) {
   const { archive } = health;
   const length = view.follow && greatest(fromMs(1000 * view.follow), 1000n);
   const to = length ? floorTo(archive ? bounds.last ?? 0n : bounds.stable, least(roundStep(length, 10_000), SECOND)) : view.to;
   const from = length ? greatest(to - length, EARLIEST) : view.from;
-  const t0 = readableFrom(from, to, bounds);
-  const t1 = least(to, bounds.stable);
+  const { parts, unread, cut } = readableParts(from, to, bounds);
   const read = { dataset: view.dataset, current_names: true };
   const late = view.late ? { with_late: true, revision: view.revision } : {};
   return {
-    bounds, archive, from, to, t0, t1, read, late, at: view.at ?? t1, slowAge: slowAge(),
+    bounds, archive, from, to, parts, unread, cut, read, late, slowAge: slowAge(),
+    at: view.at ?? parts.at(-1)?.t1 ?? least(to, bounds.stable),
     wanted: [read, late, view.follow ?? [from, to]],
-    age: [t0, t1, !(view.late && view.revision) && slowAge()], // Without late records, the notice of them may change.
+    age: [parts, !(view.late && view.revision) && slowAge()], // Without late records, the notice of them may change.
   };
 }
 
@@ -95,10 +74,13 @@ function showRecords() {
   firings.update(scene);
 }
 
+// A dataset that the address names is shown even if there is none such, but cannot be chosen.
 function showChoices(datasets) {
   const select = byId("dataset");
-  if (`${[...select.options].map(({ value }) => value)}` !== `${datasets}`) {
-    select.replaceChildren(...datasets.map((name) => new Option(name, name)));
+  const names = [...new Set([...datasets, view.dataset ?? []].flat())];
+  if (select.dataset.key !== JSON.stringify([datasets, names])) {
+    select.dataset.key = JSON.stringify([datasets, names]);
+    select.replaceChildren(...names.map((name) => Object.assign(new Option(name, name), { disabled: !datasets.includes(name) })));
   }
   if (select.value !== view.dataset) select.value = view.dataset;
   for (const field of ["tab", "list"]) {
@@ -116,7 +98,7 @@ function render() {
   health.update();
   const status = health.status.value;
   if (status && view.dataset === null) return change({ dataset: status.dataset }, { minor: true });
-  datasets = status?.datasets ?? datasets;
+  datasets = health.datasets ?? datasets;
   showChoices(datasets);
   byId("damage").hidden = damage.length === 0;
   byId("damage").textContent = `This link is damaged, so the view may not be the one that was sent. Not used: ${damage.join(", ")}`;
@@ -132,14 +114,7 @@ byId("pin").onclick = () => change({ revision: view.revision ? null : newestRevi
 byId("verdict").onclick = () => change({ tab: "cluster" });
 byId("dataset").onchange = ({ target }) => openDataset(target.value);
 
-addEventListener("expired", ({ detail: { page, dataset, t0 } }) => {
-  // Events are also refused for a value from before the window, and a picture for its own instant.
-  const isOvertaken = dataset === view.dataset && edge.start !== null && page !== "events" && t0 >= edge.start;
-  if (isOvertaken && edge.retreats < RETREATS_MAX) edge = { ...edge, retreats: edge.retreats + 1n, start: null };
-  else if (expiring.has(dataset)) return;
-  expiring.add(dataset);
-  render();
-});
+addEventListener("expired", ({ detail }) => noteExpired(detail) && render());
 
 addEventListener("keydown", (event) => {
   const typing = event.target.matches("input:not([type=checkbox]), select");

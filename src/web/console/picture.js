@@ -11,8 +11,8 @@ import { showInstantIn, typedInstant } from "./window.js";
 // With more channels than this in all, each sensor lists its own.
 const COLUMNS_MAX = 14;
 
-export const sensorLink = (name, fields) =>
-  html("button", { type: "button", title: "Plot it", onclick: () => plotSensor(name, fields) }, name);
+export const sensorLink = (name) =>
+  html("button", { type: "button", title: "Plot it", onclick: () => plotSensor(name) }, name);
 
 export const flagWords = (words) => span("", ...words.flatMap((word) => [span(word.split("=")[0], word), " "]));
 
@@ -91,7 +91,7 @@ export class Picture {
     box.addEventListener("focus", render);
     byId("instant-form").onsubmit = (event) => {
       event.preventDefault();
-      const at = this.#scene && typedInstant(box, this.#scene.at);
+      const at = this.#scene && typedInstant(box, this.#scene, this.#scene.at);
       if (at === null) return;
       box.blur();
       showInstantIn(this.#scene, at);

@@ -36,8 +36,8 @@ const showTick = (value) => `${Number(value.toPrecision(Math.abs(value) < 1e14 ?
 const axisWidth = (_, labels) => Math.max(AXIS_WIDTH, ...(labels ?? []).map(({ length }) => 12 + DIGIT_WIDTH * length));
 
 export class Plot {
-  // `shared` has the window (`origin`, `from`, `to`), the picture's `at`, the readable `t0` and `t1`,
-  // and the `gaps`. A trace is {sensor, channel, label, colour}.
+  // `shared` has the window (`origin`, `from`, `to`), the picture's `at`, the `parts` that were
+  // read, those left `unread`, and the `gaps`. A trace is {sensor, channel, label, colour}.
   constructor({ title, lanes, traces }, shared, onPointer) {
     Object.assign(this, { title, lanes, traces, shared });
     const legend = lanes ? [] : traces.map(({ label, colour }) => span("trace", swatch(colour), label));
@@ -146,10 +146,16 @@ export class Plot {
   }
 
   #drawSpans(chart) {
-    const { from, to, t0, t1, gaps } = this.shared;
-    const [beyond, shade, edge] = ["beyond", "gap", "warn"].map(themed);
-    if (t0 > from) this.#fill(chart, beyond, from, t0);
-    if (t1 < to) this.#fill(chart, beyond, t1, to);
+    const { from, to, parts, unread, gaps } = this.shared;
+    const [beyond, shade, edge, accent] = ["beyond", "gap", "warn", "accent"].map(themed);
+    [...parts, { t0: to }].forEach(({ t0 }, index) => {
+      const start = parts[index - 1]?.t1 ?? from;
+      if (start < t0) this.#fill(chart, beyond, start, t0);
+    });
+    // A span may be narrower than a pixel, so each has a mark.
+    for (const { t0, t1 } of parts.length > 1 ? [...parts, ...unread] : []) {
+      this.#fill(chart, accent, t0, t1, chart.bbox.top, 4 * devicePixelRatio);
+    }
     const names = new Set(this.traces.map(({ sensor }) => sensor.name));
     for (const gap of gaps.filter(({ sensor }) => names.has(sensor))) {
       this.#fill(chart, shade, gap.from, gap.to);

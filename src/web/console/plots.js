@@ -2,7 +2,8 @@
 
 import { byId, counted, html, row, say, span, swatch, themed } from "./page.js";
 import { Plot, showNumber, uPlot } from "./plot.js";
-import { download, offerDownload, Panel } from "./server.js";
+import { whyNoParts } from "./readable.js";
+import { offerDownload, Panel } from "./server.js";
 import { describe, floorTo, roundStep, SECOND, showInstant, toMs } from "./time.js";
 import { readTraces, sampleNear } from "./traces.js";
 import { change, view } from "./view.js";
@@ -62,7 +63,7 @@ export class Plots {
   sensors = [];
   #plots = [];
   #layout = null;
-  #shared = { origin: 0n, from: 0n, to: 1n, at: null, gaps: [] };
+  #shared = { origin: 0n, from: 0n, to: 1n, at: null, parts: [], unread: [], gaps: [] };
   #pointer = null; // The plot that it is over, and where.
   #held = false; // By the pointer, so the window must stay still.
 
@@ -80,18 +81,13 @@ export class Plots {
       },
     });
     new ResizeObserver(() => this.#resize()).observe(this.panel.content);
-    document.querySelector("[data-download=comtrade]").onclick = (event) => {
-      event.preventDefault();
-      if (event.target.href) download(event.target).catch(({ message }) => say(this.panel.note, message, "bad"));
-    };
     byId("save-image").onclick = () => this.#saveImage();
   }
 
   update(scene, plotted) {
-    const { t0, t1 } = scene;
     if (!plotted) return this.panel.element.classList.add("changing");
     if (plotted.length === 0) return this.panel.rest("Choose sensors to plot.");
-    if (t0 >= t1) return this.panel.rest("The dataset has no stable records in this window.");
+    if (scene.parts.length === 0) return this.panel.rest(whyNoParts(scene));
     if (this.#held) return;
     this.#moveTo(view.follow ? { at: view.at } : { from: scene.from, to: scene.to, at: view.at });
     const entries = plotted.map(({ name, rate, channels, derived }) => [name, rate, channels, derived]);
@@ -118,8 +114,8 @@ export class Plots {
     this.#resize();
   }
 
-  #show({ sensors, gaps, unshaded, lacksLate, inDoubt }, { from, to, t0, t1 }) {
-    Object.assign(this.#shared, { origin: floorTo(from, SECOND), t0, t1, gaps }, !this.#held && { from, to });
+  #show({ sensors, parts, leftOut, gaps, unshaded, lacksLate, inDoubt }, { from, to, unread, cut }) {
+    Object.assign(this.#shared, { origin: floorTo(from, SECOND), parts, unread, gaps }, !this.#held && { from, to });
     const layouts = arrange(sensors);
     this.#build(layouts);
     this.sensors = sensors;
@@ -127,9 +123,12 @@ export class Plots {
     this.#showReadout();
 
     const window = sensors.find((sensor) => sensor.window)?.window;
-    const inWindow = (sample) => sample.values && (sample.until ?? sample.at) > t0;
+    const inWindow = (sample) => sample.values && (sample.until ?? sample.at) > parts[0].t0;
     const silent = sensors.filter(({ samples }) => !samples.some((sample) => inWindow(sample) && sample.record !== false));
     const flaws = [
+      cut,
+      leftOut && `a span is left out: ${leftOut}`,
+      parts.length > 1 && `${counted(parts.length, "separate span")}${unread.length ? ` of ${parts.length + unread.length}` : ""}: zoom to one to download it`,
       silent.length && `no records of ${named(silent.map(({ name }) => name))}`,
       unshaded || (gaps.length && `${counted(gaps.length, "gap")} in ${named(gaps.map(({ sensor }) => sensor))}`),
       lacksLate,
@@ -137,7 +136,7 @@ export class Plots {
       sensors.some(({ samples }) => samples.some((sample) => sample.bad && inWindow(sample))) && "bad data left out",
     ].filter(Boolean);
     const detail = sensors.length === 0 ? "choose channels to plot"
-      : window ? `least, mean and greatest of each ${describe(toMs(window))}` : "every record";
+      : window ? `least, mean and greatest of each ${describe(toMs(window))}` : cut ? "each record" : "every record";
     say(this.panel.note, [`${describe(toMs(to - from))}, in UTC`, detail, ...flaws].join(" · "), flaws.length ? "warn" : "");
   }
 

@@ -1,11 +1,10 @@
 // Reads this server's /v1 pages, and keeps a panel up to date with one.
 
-import { html, say } from "./page.js";
+import { say } from "./page.js";
 import { formatInstant, readable } from "./time.js";
 
 // A browser opens six connections to a server. Two are left for asking how it is.
 const READS_MAX = 4;
-const SAVING_MS = 60_000;
 
 export function urlOf(page, parameters) {
   const query = new URLSearchParams();
@@ -30,7 +29,7 @@ async function open(page, parameters, signal) {
   if (response.ok) return response;
   const { error, message } = await response.json();
   if (error === "expired") dispatchEvent(new CustomEvent("expired", { detail: { page, ...parameters } }));
-  throw new Error(readable(message));
+  throw Object.assign(new Error(readable(message)), { code: error });
 }
 
 export const probe = async (page, parameters, signal) => (await open(page, parameters, signal)).json();
@@ -86,15 +85,6 @@ export function offerDownload(name, page, parameters, extension = parameters?.fo
   if (!parameters) return link.removeAttribute("href");
   link.href = urlOf(page, parameters);
   link.download = `${parameters.dataset}-${name}.${extension}`;
-}
-
-// For a link that the server may refuse, since a browser would not say why.
-export async function download({ href, download: name }) {
-  const response = await fetch(href);
-  if (!response.ok) throw new Error(readable((await response.json()).message));
-  const url = URL.createObjectURL(await response.blob());
-  html("a", { href: url, download: name }).click();
-  setTimeout(() => URL.revokeObjectURL(url), SAVING_MS);
 }
 
 const keyOf = (value) => JSON.stringify(value, (_, each) => (typeof each === "bigint" ? `${each}` : each));

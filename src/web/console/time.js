@@ -2,6 +2,8 @@
 
 export const MS = 1_000_000n;
 export const SECOND = 1000n * MS;
+export const HOUR = 3600n * SECOND;
+export const DAY = 24n * HOUR;
 
 export const least = (a, b) => (a < b ? a : b);
 export const greatest = (a, b) => (a > b ? a : b);
@@ -66,7 +68,6 @@ export function describe(ms) {
   return ms === 0 ? "0" : `${Number((ms / size).toPrecision(3))} ${unit}`;
 }
 
-const DAY = 86_400n * SECOND;
 const TICK_STEPS = [
   ...[0n, 1n, 2n, 3n, 4n, 5n, 6n, 7n, 8n].flatMap((power) => [1n, 2n, 5n].map((n) => n * 10n ** power)),
   ...[1n, 2n, 5n, 10n, 15n, 30n, 60n, 120n, 300n, 600n, 900n, 1800n].map((n) => n * SECOND),

@@ -8,12 +8,14 @@
 import { isNumeric, literally } from "./chooser.js";
 import { definitionsFor } from "./derived.js";
 import { isBad, markGoodValues } from "./quality.js";
+import { readEach } from "./readable.js";
 import { keepDigits, readObject, readRows } from "./server.js";
-import { least, parseInstant } from "./time.js";
+import { greatest, least, parseInstant } from "./time.js";
 
 const RECORDS_MAX = 2500; // For each sensor. Twice the windows, so that none is empty by chance.
 const WINDOWS_MAX = 600;
 const WINDOWS_MIN = 100;
+const PART_WINDOWS_MIN = 20;
 const CELLS_MAX = 40_000;
 const GAPS_MAX = 2000;
 
@@ -81,8 +83,9 @@ function fromWindows(cells, finalCells) {
   return { samples, window: samples.length ? samples[0].until - samples[0].at : null };
 }
 
-// `read` has what all reads share, and `late` what makes one take in late records.
-export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal) {
+// `read` has what all reads share, and `late` what makes one take in late records. `share` is the
+// part's share of the plot's width.
+async function readPart({ read, late }, { t0, t1 }, share, plotted, chosen, signal) {
   const wanted = (channel) => isNumeric(channel) && (chosen?.includes(channel.name) ?? true);
   const sensors = plotted.map((sensor) => ({ ...sensor, channels: sensor.channels.filter(wanted) }))
     .filter(({ channels }) => channels.length > 0);
@@ -110,7 +113,8 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
   const isDense = ({ name }) => totals.get(name)?.some(({ count, bad }) => count + bad > RECORDS_MAX);
   const [dense, sparse] = [sensors.filter(isDense), sensors.filter((each) => !isDense(each))];
   const traces = dense.reduce((sum, sensor) => sum + sensor.channels.length, 0);
-  const points = Math.max(WINDOWS_MIN, Math.min(WINDOWS_MAX, Math.floor(CELLS_MAX / traces)));
+  const pointsInAll = Math.max(WINDOWS_MIN, Math.min(WINDOWS_MAX, Math.floor(CELLS_MAX / traces)));
+  const points = Math.max(PART_WINDOWS_MIN, Math.ceil(share * pointsInAll));
   const [cells, finalCells, records, before] = await Promise.all([
     rowsOf("summary", dense, { points, ...late }),
     late.with_late ? rowsOf("summary", dense, { points }) : null,
@@ -138,6 +142,40 @@ export async function readTraces({ read, late, t0, t1 }, plotted, chosen, signal
   const unshaded = gapRows.more ? "there are more gaps than are shaded" : gapRows.failure && `gaps are not shaded: ${gapRows.failure}`;
   const query = { ...read, ...late, t0, t1, ...choiceOf(sensors) };
   return { sensors, gaps, unshaded, lacksLate, inDoubt, query, points };
+}
+
+// Nothing is drawn outside a part. What the sensor showed at the part's start is moved there.
+function samplesWithin(samples, { t0, t1 }) {
+  const before = samples.findLast(({ at, until = at }) => until <= t0);
+  const within = samples.filter(({ at, until = at }) => until > t0 && at <= t1);
+  return [...(before?.values ? [{ ...before, at: t0, bad: false, record: false }] : []), ...within, { at: t1 + 1n }];
+}
+
+// One sensor, from what each part has of it.
+function joined(pieces, parts) {
+  const drawn = pieces.filter(({ samples }) => samples.some(({ values }) => values));
+  return {
+    ...(drawn[0] ?? pieces[0]),
+    samples: pieces.flatMap(({ samples }, index) => samplesWithin(samples, parts[index])),
+    window: drawn.map(({ window }) => window ?? 0n).reduce(greatest, 0n),
+    irregular: drawn.some(({ irregular }) => irregular),
+  };
+}
+
+// Reads each part of the scene. There is a `query` for all that is drawn only if there is one part.
+export async function readTraces(scene, plotted, chosen, signal) {
+  const { from, to } = scene;
+  const shareOf = ({ t0, t1 }) => (scene.parts.length === 1 ? 1 : Number(t1 - t0) / Number(to - from));
+  const { parts, answers, leftOut } = await readEach(scene.parts, (part) => readPart(scene, part, shareOf(part), plotted, chosen, signal));
+  if (scene.parts.length === 1 && parts[0].t0 === from) return { ...answers[0], parts };
+  const any = (name) => answers.map((answer) => answer[name]).find(Boolean);
+  return {
+    ...(parts.length === 1 && answers[0]),
+    parts, leftOut,
+    sensors: answers[0].sensors.map((_, nth) => joined(answers.map(({ sensors }) => sensors[nth]), parts)),
+    gaps: answers.flatMap(({ gaps }) => gaps),
+    unshaded: any("unshaded"), lacksLate: any("lacksLate"), inDoubt: any("inDoubt"),
+  };
 }
 
 // The sample that a sensor shows near an instant, if it has one within its period or `reach`.

@@ -2,7 +2,7 @@
 
 import { SILENT_MS } from "./health.js";
 import { byId, fill } from "./page.js";
-import { floorTo, fromMs, greatest, least, parseInstant, roundStep, SECOND, showInstant, toMs } from "./time.js";
+import { DAY, floorTo, fromMs, greatest, HOUR, least, parseInstant, roundStep, SECOND, showInstant, toMs } from "./time.js";
 import { change, view } from "./view.js";
 
 const LENGTH_MIN = 1000n;
@@ -44,9 +44,23 @@ export function chooseWindow({ first, last, stable }, archive) {
   else change({ follow: FOLLOWED_SECONDS }, { minor: true });
 }
 
-// An instant typed into a field, or null if the field has been marked wrong.
-export function typedInstant(input, near) {
-  const at = parseInstant(input.value.trim(), near);
+const isTimeOfDay = (input) => /^\d\d:/.test(input.value.trim());
+
+// `at` is a time of day on the date that is shown. The day before or after is meant instead if that
+// is in the window or a few hours from it, or if `at` is well past the dataset's end.
+function onLikelyDay(at, { from, to, bounds: { first, last, stable }, archive }) {
+  const distance = (each) => greatest(greatest(from - each, each - to), 0n);
+  if (distance(at) === 0n) return at;
+  const near = [at - DAY, at + DAY].find((each) => distance(each) === 0n || distance(each) + DAY / 2n < distance(at));
+  const end = (archive && last) || stable;
+  return near ?? (first !== null && at > end + HOUR && at - DAY > first - HOUR && at - DAY <= end ? at - DAY : at);
+}
+
+// An instant typed into a field, or null if the field has been marked wrong. A time of day is taken
+// on the date of `near`, and then `place` may move it to another.
+export function typedInstant(input, scene, near, place = onLikelyDay) {
+  const typed = parseInstant(input.value.trim(), near);
+  const at = typed !== null && isTimeOfDay(input) ? place(typed, scene) : typed;
   const fits = at !== null && at >= EARLIEST && at <= LATEST;
   input.setCustomValidity(fits ? "" : "Give a time in UTC, such as 2027-01-04 14:02:07.000350, 14:02:07 or now-5s");
   input.oninput = input.onblur = () => input.setCustomValidity("");
@@ -89,10 +103,15 @@ export class Window {
     });
   }
 
-  // If only one end was typed and it lies past the other, the window keeps its length.
+  // From 23:59 to 00:01 crosses midnight. Otherwise, if one end lies past the other, the window
+  // keeps its length.
   #takeFields(scene) {
-    const from = typedInstant(byId("from"), scene.from);
-    const to = from === null ? null : typedInstant(byId("to"), from);
+    const from = typedInstant(byId("from"), scene, scene.from);
+    const afterFrom = (at) => {
+      const length = at - from - floorTo(at - from - 1n, DAY);
+      return at > from || isTimeOfDay(byId("from")) || length < DAY / 2n ? from + length : at;
+    };
+    const to = from === null ? null : typedInstant(byId("to"), scene, from, afterFrom);
     if (to === null) return;
     const length = scene.to - scene.from;
     const typedFrom = document.activeElement === byId("from");
