@@ -35,6 +35,9 @@ constexpr std::size_t first_samples = 3;
 // to its choice until it is this far off.
 constexpr Duration delay_max = 600ms;
 
+// Two frames that are no more samples apart than this have no loss between them that matters.
+constexpr std::uint32_t count_step_max = 16;
+
 constexpr std::uint32_t word_size = 4;
 
 // Without SCL a sample is taken for pairs of a count and its quality. Only 9-2LE's have a meaning.
@@ -55,14 +58,24 @@ std::vector<Attribute> usual_attributes(std::size_t size, bool may_be_light_edit
 }  // namespace
 
 void SampledStream::take(const Sample& sample, Arrival arrival, const Port& came_by) {
-  if (sample.refreshed != refreshed_) follow_clock(sample, arrival);
+  Held taken{.count = sample.count,
+             .synch = sample.synch,
+             .arrival = arrival,
+             .network = came_by.options.is_capture ? 0 : static_cast<std::uint32_t>(came_by.number),
+             .refreshed = sample.refreshed};
+  Network& network = network_of(taken);
+  const std::uint32_t step = sample.count - std::exchange(network.last_count, sample.count);
+  if (sample.refreshed != refreshed_) {
+    follow_clock(
+        sample, arrival,
+        std::min(step, sample.count) <= count_step_max && arrival.at <= last_taken_ + doubt_lasts);
+  }
+  taken.lead = lead_;
   doubts_rate_ = doubts_rate_ || arrival.at > last_taken_ + restart_min;
   last_taken_ = arrival.at;
   own_rate_ = sample.rate;
   own_rate_unit_ = sample.rate_unit;
-  const Held taken{sample.count, sample.synch, arrival, lead_,
-                   came_by.options.is_capture ? 0 : static_cast<std::uint32_t>(came_by.number)};
-  const std::uint32_t seen = network_of(taken).finder.take({sample.count, arrival.at});
+  const std::uint32_t seen = network.finder.take({sample.count, arrival.at});
   if (seen != 0) [[unlikely]]
     on_rate_seen(seen, arrival);
   const bool is_running = described && !doubts_rate_;
@@ -79,14 +92,14 @@ SampledStream::Network& SampledStream::network_of(const Held& sample) {
   return known != networks_.end() ? *known : networks_.emplace_back(Network{sample.network});
 }
 
-// A refrTm gives the second anyway, and a capture's arrivals are by no steady clock.
-bool SampledStream::may_be_held_up() const { return !lead_ && !port->options.is_capture; }
-
-// Only a refrTm that has just changed tells the time, since some units seldom or never renew it.
-void SampledStream::follow_clock(const Sample& sample, Arrival arrival) {
+// Only a refrTm that has just been renewed tells the time of its arrival. After a loss it may have
+// been renewed in any of the lost frames.
+void SampledStream::follow_clock(const Sample& sample, Arrival arrival, bool follows_on) {
   const SensorTime before = std::exchange(refreshed_, sample.refreshed);
   if (before == SensorTime() || refreshed_ == SensorTime() || sample.synch != 2)
     return lead_.reset();
+  if (refreshed_ > before) renewed_every_ = std::min(renewed_every_, refreshed_ - before);
+  if (!follows_on && renewed_every_ > doubt_lasts) return;
   // The two clocks need not take a leap second at one moment.
   if (lead_ && std::chrono::abs(refreshed_ - arrival.time() - *lead_) > 500ms &&
       LeapSecond::midnight_near(arrival.time()))
@@ -161,6 +174,7 @@ void SampledStream::describe() {
     return sensor.channels.clear();
   }
   sensor.timing.rate = rate_;
+  if (!port->options.is_capture) strays_.restart(rate_);
   const double in_a_cycle = own_rate_unit_ == 0 && own_rate_ != 0 ? own_rate_
                             : block != nullptr                    ? block->samples_a_cycle
                                                                   : 0;
@@ -282,18 +296,68 @@ SensorTime SampledStream::time_of(std::uint32_t count, Arrival arrival) {
   return time;
 }
 
+std::optional<SensorTime> SampledStream::stated_time_of(const Held& sample, SensorTime nearest) {
+  if (sample.synch != 2 || sample.refreshed == SensorTime()) return std::nullopt;
+  const bool is_believed =
+      port->options.is_capture
+          ? port->options.has_unchecked_clock
+          : std::chrono::abs(sample.refreshed - sample.arrival.time()) <= stated_lead_max;
+  if (!is_believed) return std::nullopt;
+  const Duration lead = sample.lead.value_or(lead_.value_or(0s));
+  nearest += std::chrono::round<std::chrono::seconds>(sample.arrival.time() + lead - nearest);
+  return network_of(sample).stated.time_of({sample.refreshed, renewed_every_, nearest});
+}
+
+// True if it was one.
+bool SampledStream::take_stray(Network& network, const Held& sample, ByteSpan data,
+                               SensorTime nearest) {
+  using enum StraySamples::Finding::Kind;
+  const auto front = network.stall.front(sample.arrival.lead);
+  if (!front || sample.synch != 2) return false;
+  const auto [kind, time] =
+      strays_.judge({sample.count, nearest, sample.arrival.time(), data}, *front);
+  if (strays_.has_lookalike()) [[unlikely]]
+    doubt_seconds(nearest - 1s, nearest);
+  if (kind == in_order) [[likely]]
+    return false;
+  if (kind == rival) doubt_seconds(time - 1s, front->time);
+  kind == repeat ? void(++repeats) : record(sample, data, {time, kind == placed});
+  return true;
+}
+
+// While a doubt goes on, each span is twice as long as the last, so that few are told.
+void SampledStream::doubt_seconds(SensorTime from, SensorTime to) {
+  if (from >= doubted_from_ && to <= doubted_to_) return;
+  const bool goes_on = from >= doubted_from_ && from <= doubted_to_;
+  doubted_to_ = to + (goes_on ? std::min<Duration>(doubted_to_ - doubted_from_, 1min) : 0s);
+  if (!goes_on) doubted_from_ = from;
+  sink->on_seconds_in_doubt(doubted_from_, doubted_to_);
+}
+
 void SampledStream::give(const Held& sample, ByteSpan data) {
   if (sensor.channels.empty()) return void(++port->dropped);
+  // A capture's arrivals are by no steady clock, so they show no delay. And in a leap second refrTm
+  // repeats a second or skips one. Both go by arrivals, and by the last lead that refrTm has shown.
+  const bool is_near_leap = lead_ && LeapSecond::midnight_near(sample.arrival.time());
+  const bool goes_by_lead = port->options.is_capture || is_near_leap;
   Arrival by_its_clock = sample.arrival;
-  if (sample.synch == 2) by_its_clock.lead += sample.lead.value_or(lead_.value_or(0s));
+  if (goes_by_lead && sample.synch == 2)
+    by_its_clock.lead += sample.lead.value_or(lead_.value_or(0s));
   const SensorTime nearest = time_of(sample.count, by_its_clock);
+  const std::optional<SensorTime> stated =
+      is_near_leap ? std::nullopt : stated_time_of(sample, nearest);
   Network& network = network_of(sample);
-  if (!may_be_held_up()) {
+  if (stated || goes_by_lead) {
+    network.stall.restart();
     if (!network.unplaced.empty()) restart_seconds();
-    return record(sample, data, {nearest});
+    return record(sample, data, {stated.value_or(nearest)}, true);
   }
+  if (take_stray(network, sample, data, nearest)) [[unlikely]]
+    return;
   Stall& stall = network.stall;
   stall.take({nearest, sample.arrival, sample.synch == 2, sample.bounds}, Duration(1s) / rate_);
+  if (const auto from = std::exchange(stall.misplaced_from, std::nullopt)) [[unlikely]]
+    sink->on_seconds_in_doubt(*from, nearest + 1s);
   if (network.unplaced.empty() && !stall.placed.empty()) [[likely]] {
     if (networks_.size() > 1) note_brought(network, sample, stall.placed.front());
     record(sample, data, stall.placed.front());
@@ -361,13 +425,17 @@ void SampledStream::note_brought(Network& network, const Held& sample, Stall::Pl
   network.lead = sample.arrival.lead;
 }
 
-void SampledStream::record(const Held& sample, ByteSpan data, Stall::Placed placed) {
+void SampledStream::record(const Held& sample, ByteSpan data, Stall::Placed placed,
+                           bool is_stated) {
   if (sensor.channels.empty()) return void(++port->dropped);
   SensorTime time = placed.time;
   const std::uint32_t leap = port->leap.place(time, sample.arrival.lead);
-  const std::uint64_t hash =
-      checksum(data, static_cast<std::uint64_t>(time.time_since_epoch().count()) + leap);
+  const std::uint64_t hash = StraySamples::hash_of(time, data) + leap;
   if (std::exchange(recent_[sample.count % recent_.size()], hash) == hash) return void(++repeats);
+  if (!is_stated && placed.is_known) strays_.note(sample.count, time, hash);
+  using enum Basis::Kind;
+  const bool was_held_up = sample.arrival.time() - placed.time > delay_max;
+  basis_ = {is_stated ? stated : was_held_up ? held_up : nearest, sample.arrival.lead};
 
   if (unproven_++ == 0) unproven_from_ = time;
   std::uint32_t any_quality = 0;

@@ -6,6 +6,7 @@
 
 #include "formats/iec61850/sample_rate.h"
 #include "formats/iec61850/stall.h"
+#include "formats/iec61850/stated_second.h"
 #include "formats/iec61850/stream.h"
 
 namespace freezeframe::formats::iec61850 {
@@ -19,6 +20,7 @@ struct HeldSample {
   std::uint32_t network = 0;
   std::uint32_t rate = 0;  // Zero if that is what it waits for.
   std::optional<Stall::Bounds> bounds;
+  SensorTime refreshed;  // Its refrTm, or zero.
 };
 
 // Of one stream, for a later listener that learns its rate.
@@ -53,6 +55,18 @@ class SampledStream final : public Stream {
   std::optional<Duration> stated_lead() const { return stated_lead_; }
   bool believes_stated_lead() const;
 
+  // What gave the second of the record that its sink is being given.
+  struct Basis {
+    enum class Kind : std::uint8_t {
+      stated,   // Its refrTm.
+      nearest,  // Its arrival, by the listener's clock.
+      held_up,  // The same, but its path has held it up past that second.
+    };
+    Kind kind = Kind::stated;
+    Duration lead{};  // Of the listener's clock.
+  };
+  Basis basis() const { return basis_; }
+
   // ---- held_samples.cpp ----
 
   // When the first sample came that waits for the rate or its second, or the first of which there
@@ -78,6 +92,8 @@ class SampledStream final : public Stream {
     std::uint32_t number = 0;
     RateFinder finder;
     Stall stall;
+    StatedSecond stated;
+    std::uint32_t last_count = 0;
 
     // Those that wait for their second. They came before any that waits for the rate.
     std::vector<Held> unplaced;
@@ -99,7 +115,7 @@ class SampledStream final : public Stream {
   void drop_inherited();
 
   std::uint32_t stated_rate() const;
-  void follow_clock(const Sample& sample, Arrival arrival);
+  void follow_clock(const Sample& sample, Arrival arrival, bool follows_on);
   void on_rate_seen(std::uint32_t seen, Arrival arrival);
   bool may_go_by_rate();
   void describe();
@@ -108,14 +124,16 @@ class SampledStream final : public Stream {
   void release_held();
   void drop_held();
   void forget_held();
-  bool may_be_held_up() const;
+  std::optional<SensorTime> stated_time_of(const Held& sample, SensorTime nearest);
+  bool take_stray(Network& network, const Held& sample, ByteSpan data, SensorTime nearest);
+  void doubt_seconds(SensorTime from, SensorTime to);
   SensorTime time_of(std::uint32_t count, Arrival arrival);
   void give(const Held& sample, ByteSpan data);
   void restart_seconds();
   void give_placed(Network& network);
   void forget_unplaced(Network& network, std::size_t count);
   void note_brought(Network& network, const Held& sample, Stall::Placed placed) const;
-  void record(const Held& sample, ByteSpan data, Stall::Placed placed);
+  void record(const Held& sample, ByteSpan data, Stall::Placed placed, bool is_stated = false);
 
   std::uint32_t rate_ = 0;
   bool rate_was_seen_ = false;  // What is stated then no longer counts.
@@ -130,6 +148,7 @@ class SampledStream final : public Stream {
   SensorTime unproven_from_;
 
   SensorTime refreshed_;
+  Duration renewed_every_ = Duration::max();  // The least step of that.
   std::optional<Duration> stated_lead_;
   std::optional<Duration> lead_;  // That, if it is believed.
 
@@ -144,6 +163,10 @@ class SampledStream final : public Stream {
   std::vector<HeldSamples> inherited_;
 
   std::vector<Network> networks_;
+  StraySamples strays_;
+  SensorTime doubted_from_;  // The last span that its sink was told may be in the wrong second.
+  SensorTime doubted_to_;
+  Basis basis_;
   bool knew_second_ = true;  // Of the last record.
 
   // Hashes of the last samples, by their counts. A redundant network delivers each twice.

@@ -19,6 +19,8 @@ constexpr int drift_is_one_in = 1000;
 
 // A backup path may add this to that change. One that adds more could be a queue that rests.
 constexpr Duration detour_max = 50ms;
+
+// A stream that has been steady for this long is taken to be behind no queue.
 constexpr Duration rest_max = 8s;
 
 // No second can have been lost in so short a silence.
@@ -54,7 +56,12 @@ void Stall::take(const Heard& sample, Duration period) {
     continued -= whole_seconds(sample.nearest - sample.bounds->earliest);
     note_delay(sample.bounds->usual_delay, sample);
   }
-  if (usual_delay_) continued = std::min(continued, sample.nearest);
+  if (!last_) live_from_ = continued;
+  if (usual_delay_ && continued > sample.nearest) [[unlikely]] {
+    if (last_ && sample.is_locked && was_locked_ && is_unbroken(continued - continued_, period))
+      misplaced_from = live_from_;
+    continued = sample.nearest;
+  }
   const Duration lag = came - continued;
   const bool follows_on = last_ && is_unbroken(continued - continued_, period);
   // Its clock has jumped back, so it proves nothing of those before it.
@@ -82,6 +89,15 @@ std::optional<Stall::Bounds> Stall::bounds() const {
   return Bounds{continued_, *usual_delay_};
 }
 
+std::optional<StraySamples::Front> Stall::front(Duration lead) const {
+  if (!last_ || !usual_delay_ || !last_->is_locked || !was_locked_ ||
+      std::chrono::abs(lead - last_->arrival.lead) > clock_move_min)
+    return std::nullopt;
+  const SensorTime came = last_->arrival.time();
+  const bool is_prompt = !doubt_ && came - continued_ <= *usual_delay_ + later_window;
+  return StraySamples::Front{continued_, came, *usual_delay_, is_prompt};
+}
+
 void Stall::wait(const Heard& sample, SensorTime continued, Duration period) {
   const SensorTime came = sample.arrival.time();
   const Duration lag = came - continued;
@@ -89,11 +105,13 @@ void Stall::wait(const Heard& sample, SensorTime continued, Duration period) {
   if (!doubt_ || was_silent)
     doubt_ = Doubt{.since = came,
                    .follows_silence = was_silent,
+                   .has_lost_samples = doubt_ && doubt_->has_lost_samples,
                    .steady_since = came,
                    .breaks = doubt_ ? doubt_->breaks : std::nullopt,
                    .window = {came}};
-  if (!last_ || !is_unbroken(continued - continued_, period) ||
-      (was_silent && is_prompt(lag, sample)))
+  const bool is_break = !last_ || !is_unbroken(continued - continued_, period);
+  doubt_->has_lost_samples = doubt_->has_lost_samples || is_break;
+  if (is_break || (was_silent && is_prompt(lag, sample, detour_max)))
     doubt_->breaks = {doubt_->breaks ? doubt_->breaks->first : waiting_.size(), waiting_.size()};
   waiting_.push_back({continued, sample.nearest, lag});
   doubt_->window.least_lag = std::min(doubt_->window.least_lag, lag);
@@ -110,9 +128,7 @@ void Stall::wait(const Heard& sample, SensorTime continued, Duration period) {
     const bool is_steady =
         std::chrono::abs(later.least_lag - earlier->least_lag) <= length / gain_is_one_in &&
         (doubt_->follows_silence || is_whole);
-    if (is_steady &&
-        (is_prompt(later.least_lag, sample) || (is_whole && is_rerouted(later.least_lag, sample))))
-      return place_as_live(sample);
+    if (is_steady && is_live(later.least_lag, is_whole, sample)) return place_as_live(sample);
     if (std::chrono::abs(later.least_lag - doubt_->steady_lag) > delay_change_max) {
       doubt_->steady_since = came;
       doubt_->steady_lag = later.least_lag;
@@ -133,12 +149,17 @@ bool Stall::is_prompt(Duration lag, const Heard& sample, Duration slower_by) con
   return is_near(*usual_delay_) || is_near(0s);
 }
 
-// After an outage it may come by a slower path. But a count with no break shows no outage: its
-// samples have more likely all been held up, for however long.
-bool Stall::is_rerouted(Duration lag, const Heard& sample) const {
-  if (!doubt_->follows_silence || doubt_->is_first_try) return false;
-  return is_prompt(lag, sample, detour_max) ||
-         (doubt_->breaks && sample.arrival.time() >= doubt_->steady_since + rest_max);
+// Of a steady stream. A count with no break shows no outage: its samples may all be behind a queue
+// that rests whole seconds behind. Only a clock that is not global can drift into another second.
+bool Stall::is_live(Duration lag, bool is_whole, const Heard& sample) const {
+  const bool may_have_drifted = !doubt_->follows_silence && !(sample.is_locked && was_locked_);
+  const bool has_lasted = sample.arrival.time() >= doubt_->steady_since + rest_max;
+  if ((doubt_->has_lost_samples || may_have_drifted || has_lasted) && is_prompt(lag, sample))
+    return true;
+  if (!is_whole || !doubt_->follows_silence || doubt_->is_first_try) return false;
+  // After an outage it may come by a slower path.
+  return (doubt_->has_lost_samples && is_prompt(lag, sample, detour_max)) ||
+         (doubt_->breaks && has_lasted);
 }
 
 // The stream is steady and prompt. So it has been live at least since the promptest sample of its
@@ -153,6 +174,7 @@ void Stall::place_as_live(const Heard& sample) {
   const auto live_from = static_cast<std::size_t>(live - waiting_.begin()) + 1;
   const Breaks breaks =
       doubt_->breaks && doubt_->breaks->first <= live_from ? *doubt_->breaks : Breaks{0, live_from};
+  if (lost != 0s) live_from_ = waiting_.front().continued;
   place_waiting(breaks.first, std::min(breaks.last, live_from), lost);
   doubt_.reset();
   continued_ += lost;

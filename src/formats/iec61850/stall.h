@@ -1,13 +1,14 @@
 // Finds the second of each live sample that has no refrTm. It is no earlier than the one that goes
 // on from the sample before, and no later than the one that is nearest to its arrival. If those
 // differ, either its path has held it up or whole seconds were lost. So it waits until the stream
-// has caught up, or comes steadily at its usual delay.
+// has caught up, or comes steadily after a break in its count.
 #pragma once
 
 #include <cstddef>
 #include <optional>
 #include <vector>
 
+#include "formats/iec61850/stray_samples.h"
 #include "formats/iec61850/stream.h"
 
 namespace freezeframe::formats::iec61850 {
@@ -38,6 +39,9 @@ class Stall {
   // Of that sample, if it waits.
   std::optional<Bounds> bounds() const;
 
+  // Empty unless the stream has a usual delay, by a global clock, and the listener's has not moved.
+  std::optional<StraySamples::Front> front(Duration lead) const;
+
   // Places those that wait.
   void give_up();
 
@@ -46,6 +50,10 @@ class Stall {
 
   // Each sample ends here, in their order. The caller empties it.
   std::vector<Placed> placed;
+
+  // Set when a stream that seemed live has caught up by a second, so that its samples from this
+  // time on were behind a queue. The caller resets it.
+  std::optional<SensorTime> misplaced_from;
 
  private:
   // Places in `waiting_` before which whole seconds are likely to have been lost, if any were.
@@ -64,6 +72,7 @@ class Stall {
   struct Doubt {
     SensorTime since;  // Or since the last silence.
     bool follows_silence = false;
+    bool has_lost_samples = false;  // Its count has had a break, and not only a silence.
     bool is_first_try = true;
     SensorTime steady_since;  // Its lag has stayed near `steady_lag`.
     Duration steady_lag{};
@@ -80,7 +89,7 @@ class Stall {
 
   void wait(const Heard& sample, SensorTime continued, Duration period);
   bool is_prompt(Duration lag, const Heard& sample, Duration slower_by = {}) const;
-  bool is_rerouted(Duration lag, const Heard& sample) const;
+  bool is_live(Duration lag, bool is_whole, const Heard& sample) const;
   void place_as_live(const Heard& sample);
   void place_waiting(std::size_t known_until, std::size_t known_from, Duration lost);
   void place(SensorTime time, bool is_known);
@@ -90,6 +99,7 @@ class Stall {
   SensorTime continued_;  // Of that sample,
   SensorTime highest_;    // and the latest of any, since a redundant network repeats some.
   std::optional<SensorTime> last_placed_;
+  SensorTime live_from_;  // The stream has been taken for live, by its arrivals alone, since then.
   std::optional<Duration> usual_delay_;
   SensorTime usual_at_;      // When that was last seen,
   bool was_locked_ = false;  // and what the unit's clock then was.

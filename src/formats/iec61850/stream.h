@@ -85,6 +85,9 @@ class Sink {
   // The last so many records, whose times lie in that span, were timed by a rate that was false.
   virtual void on_mistimed(std::size_t /*count*/, SensorTime /*first*/, SensorTime /*last*/) {}
 
+  // Records whose times lie in that span may be in the wrong second, though they are not marked.
+  virtual void on_seconds_in_doubt(SensorTime /*first*/, SensorTime /*last*/) {}
+
   // From the next record on, some may be whole seconds later than their times. They are marked.
   virtual void on_second_unknown(SensorTime /*first*/) {}
 };

@@ -88,7 +88,7 @@ TEST_F(LiveSubstation, SamplesThatTheirPathHoldsUpKeepTheirSecond) {
 
 TEST_F(LiveSubstation, SoDoThoseAfterWholeSecondsWereLost) {
   for (const Duration lost : {1000ms, 3000ms, 700ms}) {
-    sample_for(1500ms);
+    sample_for(9s);  // A count with no break is believed once it has been steady for 8 s.
     sample_for(lost, 0);
   }
   sample_for(2s);
@@ -111,7 +111,7 @@ TEST_F(LiveSubstation, EvenByJustASecond) {
   now.at += 1270ms;
   sample_for(300ms);
   sample_for(1s, 0);
-  sample_for(1s);
+  sample_for(10s);
   ASSERT_EQ(given.size(), expected.size());
   EXPECT_TRUE(std::equal(given.end() - rate, given.end(), expected.end() - rate));
 }

@@ -1,4 +1,4 @@
-// Sampled Values without refrTm behind a queue: none is good at a false time, and none is lost.
+// Sampled Values behind a queue or after a loss: none is good at a false time, and none is lost.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -27,6 +27,7 @@ struct Given {
   SensorTime time;
   std::uint32_t flags = 0;
   std::array<std::uint8_t, 6> values{};  // Its number, and a quality.
+  bool is_in_doubt = false;
 
   bool is_good() const { return (flags & flag::bad_data) == 0; }
   bool is_right() const { return time == start + load<std::uint32_t>(values.data()) * period; }
@@ -36,10 +37,16 @@ struct Recorder : Sink {
   explicit Recorder(std::deque<Given>& to) : given(to) {}
   void on_described(const Stream& /*stream*/) override {}
   std::uint8_t* add(SensorTime time, Instant /*arrival*/, std::uint32_t flags) override {
-    return given.emplace_back(Given{time, flags}).values.data();
+    const bool is_in_doubt = time >= doubted.first && time <= doubted.second;
+    return given.emplace_back(Given{time, flags, {}, is_in_doubt}).values.data();
+  }
+  void on_seconds_in_doubt(SensorTime first, SensorTime last) override {
+    for (Given& each : given) each.is_in_doubt |= each.time >= first && each.time <= last;
+    doubted = {first, last};
   }
 
   std::deque<Given>& given;
+  std::pair<SensorTime, SensorTime> doubted;  // The last span, which may reach ahead.
 };
 
 // A unit, a queue that drops what finds no room, and a listener.
@@ -58,7 +65,9 @@ struct Path {
     ++heard;
     ++stream->frames;
     stream->tick(arrival);
-    stream->take({.count = sample % rate, .synch = synch, .data = data}, arrival, by);
+    Sample taken{.count = sample % rate, .synch = synch, .data = data};
+    if (refreshed) taken.refreshed = start + refreshed(sample * period);
+    stream->take(taken, arrival, by);
   }
 
   void run(Duration length) {
@@ -85,6 +94,11 @@ struct Path {
                                  [](const Given& g) { return g.is_good() && !g.is_right(); });
   }
 
+  std::ptrdiff_t wrong_and_not_in_doubt() const {
+    return std::ranges::count_if(
+        given, [](const Given& g) { return g.is_good() && !g.is_right() && !g.is_in_doubt; });
+  }
+
   std::ptrdiff_t not_good() const { return heard - std::ranges::count_if(given, &Given::is_good); }
 
   Duration room = 100s;
@@ -92,6 +106,7 @@ struct Path {
   Duration delay = 1ms;
   Duration clock_error{};
   std::uint8_t synch = 2;
+  std::function<Duration(Duration)> refreshed;  // Gives a sample's refrTm from its time.
 
   // These are told of each sample as it is sent, and in the listener's place as it is queued.
   std::function<void(std::uint32_t, Instant)> beside;
@@ -177,7 +192,7 @@ TEST(QueuedSamples, AListenerMayStartDuringABacklog) {
 }
 
 TEST(QueuedSamples, AfterAPlainOutageTheyWaitOnlyBriefly) {
-  for (const Duration outage : {600ms, 1000ms, 2345ms, 60'000ms}) {
+  for (const Duration outage : {600ms, 1004ms, 2345ms, 60'100ms}) {
     Path path;
     path.run(1300ms);
     path.lose(outage);
@@ -188,15 +203,29 @@ TEST(QueuedSamples, AfterAPlainOutageTheyWaitOnlyBriefly) {
 }
 
 TEST(QueuedSamples, AUnitMayComeBackByASlowerPath) {
-  for (const Duration outage : {2000ms, 2300ms}) {
-    Path path;
-    path.run(1300ms);
-    path.lose(outage);
-    path.delay += 70ms;
-    path.run(300ms);
-    EXPECT_EQ(path.wrong(), 0);
-    // With no break in the count, nothing shows that the first window's are live.
-    EXPECT_EQ(path.not_good(), outage == 2s ? 81 : 0);
+  Path path;
+  path.run(1300ms);
+  path.lose(2300ms);
+  path.delay += 70ms;
+  path.run(300ms);
+  EXPECT_EQ(path.wrong(), 0);
+  EXPECT_EQ(path.not_good(), 0);
+}
+
+// The count shows no break, so the samples may as well be behind a queue.
+TEST(QueuedSamples, AfterAnOutageOfWholeSecondsTheyWaitUntilTheStreamHasLasted) {
+  for (const Duration outage : {1s, 2s, 60s}) {
+    for (const Duration detour : {0ms, 70ms}) {
+      Path path;
+      path.run(1300ms);
+      path.lose(outage);
+      path.delay += detour;
+      path.run(7s);
+      EXPECT_EQ(path.given.size(), 1300ms / period);
+      path.run(1300ms);
+      EXPECT_EQ(path.wrong(), 0) << outage / 1ms;
+      EXPECT_EQ(path.not_good(), 0) << outage / 1ms;
+    }
   }
 }
 
@@ -393,8 +422,58 @@ TEST(QueuedSamples, AHeldUpCopyThatComesByTheSameInterfaceKeepsItsSecond) {
   path.run(2s);
   path.hear(path.number - rate + 100, path.free_at, path.port);
   path.run(1s);
-  const ExpectedToFail known("path.wrong()");
   EXPECT_EQ(path.wrong(), 0);
+  EXPECT_EQ(path.given.size(), path.number);
+}
+
+// Two networks end in one interface. The second is `behind` from the third second on.
+struct SharedInterface : Path {
+  explicit SharedInterface(Duration behind) {
+    carry = [this, behind](std::uint32_t sample, Instant at) {
+      for (; !on_the_way.empty() && on_the_way.front().second <= at; on_the_way.pop_front())
+        hear(on_the_way.front().first, on_the_way.front().second, port);
+      if (first_is_up) hear(sample, at, port);
+      on_the_way.emplace_back(sample, at + 10us + (sample >= 2 * rate ? behind : 0s));
+    };
+  }
+
+  bool first_is_up = true;
+  std::deque<std::pair<std::uint32_t, Instant>> on_the_way;
+};
+
+TEST(QueuedSamples, ASlowSecondNetworkOnTheSameInterfaceFillsTheLossesOfTheFirst) {
+  for (const Duration behind : {10ms, 300ms, 560ms, 700ms, 975ms, 1000ms, 1020ms, 1300ms, 2710ms}) {
+    for (const Duration down : {0ms, 5ms, 200ms, 1500ms}) {
+      SharedInterface path(behind);
+      path.run(5s);
+      path.first_is_up = false;
+      path.run(down);
+      path.first_is_up = true;
+      path.run(12s);
+      SCOPED_TRACE(testing::Message() << behind / 1ms << " " << down / 1ms);
+      // Paths that are just a second apart cannot be told from each other by their delays.
+      EXPECT_EQ(behind == 1s ? path.wrong_and_not_in_doubt() : path.wrong(), 0);
+      std::set<SensorTime> times;
+      for (const Given& each : path.given) {
+        if (each.is_good()) times.insert(each.time);
+      }
+      EXPECT_TRUE(behind == 1s || times.size() == path.number) << times.size();
+    }
+  }
+}
+
+TEST(QueuedSamples, AStrayThatNoOtherNetworkBroughtIsBadData) {
+  for (const Duration behind : {700ms, 975ms, 1300ms}) {
+    Path path;
+    path.run(1s);
+    const std::uint32_t stray = path.number;
+    path.lose(period);
+    path.run(behind);
+    path.hear(stray, path.free_at, path.port);
+    path.run(1s);
+    EXPECT_EQ(path.wrong(), 0) << behind / 1ms;
+    EXPECT_EQ(path.not_good(), 1) << behind / 1ms;
+  }
 }
 
 TEST(QueuedSamples, AQueueMayRestWholeSecondsBehind) {
@@ -405,8 +484,83 @@ TEST(QueuedSamples, AQueueMayRestWholeSecondsBehind) {
   path.run(500ms);
   path.speed = 10;
   path.run(3s);
-  const ExpectedToFail known("path.wrong()");
   EXPECT_EQ(path.wrong(), 0);
+  EXPECT_EQ(path.not_good(), 0);
+}
+
+TEST(QueuedSamples, AQueueThatWasTakenForLiveIsInDoubtOnceItDrains) {
+  for (const auto& [lost, stall, rest] : {std::tuple{0ms, 1000ms, 12'000ms},
+                                          {130ms, 1000ms, 700ms},
+                                          {130ms, 2060ms, 700ms},
+                                          {130ms, 1300ms, 9000ms}}) {
+    Path path;
+    path.speed = 1;
+    path.run(1300ms);
+    path.lose(lost);
+    path.stall(stall);
+    path.run(rest);
+    path.speed = 10;
+    path.run(3s);
+    SCOPED_TRACE(testing::Message() << lost / 1ms << " " << stall / 1ms);
+    EXPECT_EQ(path.wrong_and_not_in_doubt(), 0);
+    EXPECT_FALSE(path.given.front().is_in_doubt);
+    EXPECT_FALSE(path.given.back().is_in_doubt);
+  }
+}
+
+// The unit renews its refrTm every so often, from `phase` into each second.
+std::function<Duration(Duration)> renewed(Duration every, Duration phase) {
+  return [=](Duration time) { return (time + 10s - phase) / every * every + phase - 10s; };
+}
+
+TEST(StatedSeconds, EachSampleIsAtItsOwnTimeAfterALossOrAStall) {
+  const std::vector<std::pair<Duration, Duration>> renewals{
+      {period, 0ms}, {20ms, 0ms}, {500ms, 100ms}, {1s, 0ms}, {1s, 300ms}};
+  for (const bool is_capture : {false, true}) {
+    for (const auto& [every, phase] : renewals) {
+      for (const Duration before : {3000ms, 3020ms, 3400ms, 3970ms}) {
+        for (const Duration trouble : {600ms, 970ms, 1000ms, 2600ms, -700ms, -1000ms, -2300ms}) {
+          Path path;
+          path.port.options.is_capture = path.port.options.has_unchecked_clock = is_capture;
+          path.refreshed = renewed(every, phase);
+          path.run(before);
+          trouble > 0s ? path.lose(trouble) : path.stall(-trouble);
+          path.run(2500ms);
+          SCOPED_TRACE(testing::Message() << is_capture << " " << every / 1ms << " " << phase / 1ms
+                                          << " " << before / 1ms << " " << trouble / 1ms);
+          EXPECT_EQ(path.wrong(), 0);
+          EXPECT_EQ(path.not_good(), 0);
+        }
+      }
+    }
+  }
+}
+
+TEST(StatedSeconds, ARefrTmThatIsSeldomRenewedMovesNoSample) {
+  for (const bool is_capture : {false, true}) {
+    Path path;
+    path.port.options.is_capture = path.port.options.has_unchecked_clock = is_capture;
+    path.refreshed = renewed(5s, 0s);
+    path.run(9900ms);
+    path.lose(2700ms);
+    path.run(4s);
+    EXPECT_EQ(path.wrong(), 0);
+    EXPECT_EQ(path.not_good(), 0);
+  }
+}
+
+TEST(StatedSeconds, WholeSecondsOutweighTheListenersClock) {
+  for (const Duration error : {-3000ms, 700ms}) {
+    Path path;
+    path.port.options.is_capture = path.port.options.has_unchecked_clock = true;
+    path.clock_error = error;
+    path.refreshed = renewed(1s, 0s);
+    path.run(2s);
+    path.lose(600ms);
+    path.run(2s);
+    EXPECT_EQ(path.wrong(), 0);
+    EXPECT_EQ(path.not_good(), 0);
+  }
 }
 
 TEST(QueuedSamples, APathMayBeSlowFromTheListenersStart) {
