@@ -1,3 +1,4 @@
+#include "frontend/doubt_notice.h"
 #include "frontend/late_notice.h"
 #include "reading.h"
 
@@ -9,6 +10,9 @@ Result<> print_rejected(Reading& reading, bool every_reason) {
   if (span.empty()) span = {beginning_of_time, end_of_time - Duration(1)};
   const std::string notice = lost_entries_notice(reading.reader(), span[0]);
   if (!notice.empty()) fmt::print(stderr, "{}\n", notice);
+  const std::string doubt =
+      find_late_doubts(*reading.reader().dataset(), span[0], span[1], reading.options()).text();
+  if (!doubt.empty()) fmt::print(stderr, "{}\n", doubt);
   if (!reading.raw()) return reading.output().rejected(span[0], span[1], every_reason);
   RawStream output;
   const EachRejected print = [&](const Records& records, auto) { return output.add(records); };

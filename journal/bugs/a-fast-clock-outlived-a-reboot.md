@@ -15,6 +15,6 @@ The run writes the correction so far in each label, and a later run goes by a fi
 **Cost.** One more field in a label. A hash look-up for each record that is spooled before the clock is confirmed.
 If a gateway's every device is over 150 ms away, a frame that is over `max_skew` ahead of its usual time is `future` after such a reboot, though a confirmed clock would have let it pass.
 
-**What is left.** A device that is early for most of such a run, beside a fast clock, looks like the quickest sound device. Frames that awaited a configuration take no part in the vote.
+**What is left.** A device that is early for most of such a run, beside a fast clock, looks like the quickest sound device. Frames that awaited a configuration take no part in the vote. So all such frames are [in doubt](../a-time-needs-an-independent-clock.md).
 
 **Tests.** `SpoolOfAnUnconfirmedRun.HasNoEarlyFrameSavedAfterARebootIfItsClockWasFast`, and the two after it.

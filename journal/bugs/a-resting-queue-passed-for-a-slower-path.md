@@ -14,4 +14,4 @@
 
 **Cost.** After an outage, a path that is over 100 ms slower has 8 s of samples in the late log. If the outage was of whole seconds to within 2 ms, they are `bad_data` until the count next has a break, or the gateway restarts.
 
-**What is left.** A queue that rests just whole seconds behind gives the same frames at the same moments as an outage of those seconds. So does a path that is a second slow from the listener's start, beside one that is prompt. No rule can tell them apart. `AQueueMayRestWholeSecondsBehind` and `APathMayBeSlowFromTheListenersStart` are expected to fail.
+**What is left.** A queue that rests just whole seconds behind gives the same frames at the same moments as an outage of those seconds. So does a path that is a second slow from the listener's start, beside one that is prompt. No rule can tell them apart. The first [now waits](../a-time-needs-an-independent-clock.md), and `APathMayBeSlowFromTheListenersStart` is expected to fail.

@@ -19,4 +19,4 @@
 
 **Cost.** A search of one or two networks for each sample. A sample that waits takes 32 bytes more.
 
-**What is left.** Two networks that share one interface cannot be told apart. `AHeldUpCopyThatComesByTheSameInterfaceKeepsItsSecond` is expected to fail.
+**Two networks that share one interface** were [dealt with later](../a-time-needs-an-independent-clock.md).

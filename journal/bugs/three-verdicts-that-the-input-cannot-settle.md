@@ -1,6 +1,6 @@
 # Three verdicts that a gateway's input cannot settle
 
-Independent tests of the gateway found each of these. None is fixed.
+Independent tests of the gateway found each of these. The first is now marked, and the others are not fixed.
 
 ## A gateway and its devices are equally fast
 
@@ -12,7 +12,7 @@ With it `FastGatewayWithOneFastDevice` passes, and so do 129 other unit tests of
 **Why it was not kept.** No process can see a shift of all clocks together. So this is, message for message, the case of sound devices and a sound gateway beside nodes that are 300 ms slow.
 There the rule makes every frame of every such gateway `future`, which no view shows, for as long as the nodes are wrong. Nodes with no time service are far likelier than satellite clocks that are wrong just as their gateway is.
 
-**Test.** `FastGatewayWithOneFastDevice.*`, which is expected to fail.
+**What was done.** The frames are saved, and [their span is in doubt](../a-time-needs-an-independent-clock.md).
 
 ## One of a pair hears a frame early, and the other when it is due
 

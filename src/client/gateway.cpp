@@ -9,6 +9,7 @@
 
 #include "admin/admin.h"
 #include "client/catalog_copy.h"
+#include "client/gateway_doubts.h"
 #include "client/gateway_thread.h"
 #include "client/timing.h"
 #include "runtime/clock.h"
@@ -158,6 +159,7 @@ class Gateway::Impl {
           spec.sensor_class = class_of_new_;
       }
     }
+    gateway::keep_doubts(dataset_in(catalog()), sensors);
     const auto kept =
         thread_.call([](Core& core, Now /*now*/) { return core.group_for_new_sensors(); });
     if (kept) admin_->prefer_groups(dataset_, {*kept});
@@ -207,6 +209,7 @@ class Gateway::Impl {
   Result<> finish() {
     Result<> finished = thread_.finish();
     stop_liaison();
+    tell_of_doubts();
     send_report(true);
     return finished;
   }
@@ -305,10 +308,19 @@ class Gateway::Impl {
       } else if (fetched) {
         pass_on_catalog();
       }
+      tell_of_doubts();
       send_report(false);
     }
     const auto fatal = thread_.call([](Core& core, Now /*now*/) { return core.fatal(); });
     fatal && fatal->code != ErrorCode::denied ? copy_.set_aside() : copy_.keep();
+  }
+
+  // Of the gateway's clock, unless a source has taken them.
+  void tell_of_doubts() {
+    const auto found = thread_.call([](Core& core, Now /*now*/) { return core.take_doubts(); });
+    const std::lock_guard lock(doubts_mutex_);
+    doubts_.insert(doubts_.end(), found.begin(), found.end());
+    gateway::tell_of_doubts(*admin_, dataset_, doubts_);
   }
 
   // A report that is lost is made up for by the next, so only the last waits for a slow directory.
@@ -332,6 +344,8 @@ class Gateway::Impl {
   // On the core's thread: the sensors that the next wait is about, or that the last was.
   std::set<SensorId> adopted_;
   bool has_waited_ = false;
+  std::mutex doubts_mutex_;
+  std::vector<gateway::ClockDoubt> doubts_;  // That the catalogue may lack.
   std::atomic<bool> reported_ = false;
   std::mutex mutex_;
   std::condition_variable nudged_;

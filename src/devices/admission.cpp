@@ -1,8 +1,8 @@
 #include "devices/admission.h"
 
+#include "client/doubt_tag.h"
 #include "devices/timing.h"
 #include "directory/registration.h"
-#include "frontend/doubt_tag.h"
 #include "runtime/monitoring/log.h"
 #include "stream/opening.h"
 
@@ -43,7 +43,9 @@ Admission::Admission(const GatewaySettings& settings, std::set<std::string> name
       gateway_(gateway),
       delays_(delays),
       doubts_(doubts),
-      comparison_(std::move(cluster_file), settings.dataset, feed) {}
+      comparison_(std::move(cluster_file), settings.dataset, feed) {
+  doubts_.set_life(gateway_.catalog()->find(settings_.dataset)->life);
+}
 
 Duration Admission::lateness() const {
   const CatalogPtr catalog = admin_.cached();

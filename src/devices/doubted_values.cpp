@@ -24,8 +24,15 @@ void DoubtedValues::collect() {
     for (const auto& device : state.devices)
       std::ranges::move(std::exchange(device->misread_spans, {}), std::back_inserter(found));
     for (MisreadSpan& misread : found) pending_.push_back({std::move(misread)});
-    changed_ = changed_ || !found.empty();
+    changed_ = changed_ || !found.empty() || !state.clock_doubts.empty();
+    for (const auto& [sensor, from, to] : std::exchange(state.clock_doubts, {}))
+      pending_.push_back({{.span = {from, to}}, sensor, life_});
   });
+}
+
+void DoubtedValues::set_life(Life life) {
+  const std::lock_guard lock(mutex_);
+  life_ = life;
 }
 
 Result<> DoubtedValues::store() {
@@ -62,6 +69,7 @@ std::vector<SensorSpec> DoubtedValues::lacking_in(const Dataset& dataset, bool i
   const std::lock_guard lock(mutex_);
   const auto is_done = [&](Pending& each) {
     if (!each.sensor || each.life != dataset.life) {
+      if (each.misread.pmu.spec.channels.empty()) return is_latest;  // Only its id was known.
       const Sensor* found = chooser.sensor_of(each.misread.pmu);
       if (found == nullptr) return is_latest && !awaits_a_sensor(each.misread.pmu);
       each = {each.misread, found->id, dataset.life};

@@ -1,5 +1,6 @@
-// The spans in which a device's frames may have been read by the wrong scale. They are kept on disk
-// until the catalogue has them, from where readers are told. docs/stored-formats.md has the format.
+// The spans in which a device's frames may have been read by the wrong scale, or have wrong times.
+// They are kept on disk until the catalogue has them, from where readers are told.
+// docs/stored-formats.md has the format.
 #pragma once
 
 #include <filesystem>
@@ -15,6 +16,9 @@ class DoubtedValues {
  public:
   // Takes up what earlier runs left in `folders`. It writes in the last of them.
   DoubtedValues(const std::vector<std::filesystem::path>& folders, Feed& feed);
+
+  // The gateway's doubts of its clock name sensors of this dataset from now on.
+  void set_life(Life life);
 
   // Writes those that the devices have found since the last call.
   Result<> store();
@@ -41,6 +45,7 @@ class DoubtedValues {
   Feed& feed_;
   std::vector<std::filesystem::path> paths_;
   std::mutex mutex_;
+  Life life_{};
   std::vector<Pending> pending_;
   bool changed_ = false;  // Since it was written.
 };

@@ -91,6 +91,16 @@ Source::Progress Feed::poll(Instant now, Intake& intake) {
           host_.sweep_began < host_.hurried_at + timing::plan_period};
 }
 
+void Feed::on_clock(bool is_confirmed) {
+  visit([&](State& state) { state.router.borrowed_times().on_clock(is_confirmed); });
+}
+
+void Feed::on_doubts(std::span<const gateway::ClockDoubt> doubts) {
+  const std::lock_guard lock(mutex_);
+  state_.clock_doubts.insert(state_.clock_doubts.end(), doubts.begin(), doubts.end());
+  state_.router.note_news();
+}
+
 // P10. Records that have waited for their sensor take many turns to offer, and may still be saved.
 Instant Feed::offered_through() const {
   const Instant waiting_from = std::min(state_.router.waiting_from(), state_.router.unseen_from());

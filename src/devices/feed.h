@@ -5,10 +5,11 @@
 
 #include "devices/bus/bus.h"
 #include "devices/device.h"
+#include "gateway/clock/clocked_source.h"
 
 namespace freezeframe::devices {
 
-class Feed : public Source {
+class Feed : public gateway::ClockedSource {
  public:
   struct Limits {
     Duration measuring_time{};
@@ -32,7 +33,8 @@ class Feed : public Source {
     Router router;
     Bus bus;
     std::vector<std::unique_ptr<Device>> devices;
-    RouteLosses inherited;          // Of records that an earlier run left waiting.
+    std::vector<gateway::ClockDoubt> clock_doubts;  // Until they are collected.
+    RouteLosses inherited;                          // Of records that an earlier run left waiting.
     std::uint64_t undescribed = 0;  // Frames that it left, of devices that are no longer listed.
     Duration lateness{};            // The dataset's, once it is known.
     Instant read_through = beginning_of_time;  // No frame that came by then is in a socket.
@@ -47,6 +49,8 @@ class Feed : public Source {
   void listen_to(const std::vector<DeviceSettings>& devices, const std::vector<TapSettings>& taps);
 
   Progress poll(Instant now, Intake& intake) override;
+  void on_clock(bool is_confirmed) override;
+  void on_doubts(std::span<const gateway::ClockDoubt> doubts) override;
 
   // In place of `poll`, while there is no gateway: reads what has arrived, and lets it wait.
   void listen();

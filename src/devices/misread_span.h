@@ -1,8 +1,8 @@
 // A span in which a gateway has stored values or times that may be wrong.
 #pragma once
 
+#include "client/doubt_tag.h"
 #include "devices/route.h"
-#include "frontend/doubt_tag.h"
 
 namespace freezeframe::devices {
 

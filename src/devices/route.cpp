@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "devices/measurement.h"
 #include "devices/timing.h"
+#include "gateway/clock/clocked_source.h"
 #include "gateway/records/own_flags.h"
 
 namespace freezeframe::devices {
@@ -111,6 +112,7 @@ void Router::admit(Route& route, SensorId sensor, bool counted) {
   route.counted = counted;
   route.refusal.clear();
   admitted_.insert(source_of(route.pmu));
+  borrowed_times_.on_admission();
   if (!route.queue.empty()) draining_.push_back(&route);
   news_ = news_ || !route.current;
 }
@@ -141,13 +143,14 @@ void Router::note_held_up(Duration length, Instant until) {
 void Router::begin(Intake* intake, Instant now) {
   intake_ = intake;
   now_ = now;
+  borrowed_times_.review(queued_bytes_ > queued_bytes_max_ / 8 * 7);
   horizon_ = intake != nullptr ? now + timing::turn_length_max : beginning_of_time;
 }
 
 bool Router::drain() {
   std::size_t left = intake_ != nullptr ? drained_at_once : 0;
   std::erase_if(draining_, [&](Route* route) {
-    for (; left > 0 && !route->queue.empty(); --left) {
+    for (; left > 0 && !route->queue.empty() && !awaits_the_clock(*route); --left) {
       std::memcpy(offer(*route, route->front()), &route->queued()[Reading::stored_size],
                   route->values_size);
       take_off(*route, route->stride());
@@ -155,6 +158,14 @@ bool Router::drain() {
     return route->queue.empty();
   });
   return drained();
+}
+
+bool Router::awaits_the_clock(const Route& route) const {
+  return borrowed_times_.must_wait(route.front().flags);
+}
+
+bool Router::drained() const {
+  return std::ranges::all_of(draining_, [this](Route* route) { return awaits_the_clock(*route); });
 }
 
 Instant Router::first_arrival_on(const std::vector<RoutePtr>& routes) const {
@@ -180,7 +191,8 @@ std::uint8_t* Router::add(Route& route, Reading reading) {
   route.check_time(reading.time);
   // Frames by TCP seem to come only as they are read, and some have waited at their sender.
   route.delay.add(reading.time + (reading.time < held_up_until_ ? held_up_for_ : 0s), came);
-  if (route.state == Route::State::admitted && route.queue.empty() && came <= horizon_) [[likely]] {
+  if (route.state == Route::State::admitted && route.queue.empty() && came <= horizon_ &&
+      !borrowed_times_.must_wait(reading.flags)) [[likely]] {
     return offer(route, reading);
   }
   return keep(route, reading);
@@ -198,15 +210,19 @@ std::uint8_t* Router::keep(Route& route, Reading reading) {
   return nullptr;
 }
 
-std::uint8_t* Router::offer(Route& route, const Reading& reading) {
+std::uint8_t* Router::offer(Route& route, Reading reading) {
+  // Nothing says what the clock was of an earlier run, whose routes have ended.
+  borrowed_times_.settle(reading, route.current ? clock_.setting().gateways_lead : 1s);
   if (offers_.size() == offers_at_once || used_ + route.values_size > values_.size()) flush();
   std::uint8_t* values = values_.data() + std::exchange(used_, used_ + route.values_size);
   Offer& offer =
       offers_.emplace_back(Offer{.key = {route.sensor, 0, number_of(route, reading.time)},
                                  .time = reading.time,
-                                 .flags = reading.flags,
+                                 .flags = reading.flags & ~borrowed::any,
                                  .values = {values, route.values_size},
                                  .waited = now_ - retimed(reading.arrival)});
+  if ((reading.flags & borrowed::second) != 0) offer.ticket = gateway::second_is_the_gateways;
+  if ((reading.flags & borrowed::time) != 0) offer.ticket = gateway::time_is_the_gateways;
   if (ArrivalClock::is_of_another_boot(reading.arrival)) [[unlikely]] {
     offer.flags |= gateway::came_in_another_boot;
   } else {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "devices/arrival_clock.h"
+#include "devices/borrowed_times.h"
 #include "devices/recent_delay.h"
 #include "freezeframe/catalog.h"
 #include "freezeframe/offer.h"
@@ -126,6 +127,8 @@ class Router {
   // What the gateway's clock showed at that arrival.
   Instant retimed(Instant arrival) const { return clock_.retimed(arrival); }
 
+  BorrowedTimes& borrowed_times() { return borrowed_times_; }
+
   // Nothing was read for `length`, up to that arrival.
   void note_held_up(Duration length, Instant until);
 
@@ -145,7 +148,8 @@ class Router {
 
   void flush();
 
-  bool drained() const { return draining_.empty(); }
+  // Nothing waits on admitted routes, except for the gateway's clock to be confirmed.
+  bool drained() const;
 
   // When the first record came that waits on an admitted or expected route, or `end_of_time`.
   Instant waiting_from() const;
@@ -160,12 +164,14 @@ class Router {
   bool is_full() const { return queued_bytes_ >= queued_bytes_max_; }
 
  private:
-  std::uint8_t* offer(Route& route, const Reading& reading);
+  bool awaits_the_clock(const Route& route) const;
+  std::uint8_t* offer(Route& route, Reading reading);
   std::uint8_t* enqueue(Route& route, const Reading& reading);
   void take_off(Route& route, std::size_t bytes);
   Instant first_arrival_on(const std::vector<RoutePtr>& routes) const;
 
   const ArrivalClock& clock_;
+  BorrowedTimes borrowed_times_{clock_};
   std::vector<RoutePtr> routes_;
   std::vector<RoutePtr> expected_;
   std::vector<RoutePtr> unseen_;

@@ -1,7 +1,7 @@
 #include "frontend/doubt_notice.h"
 
 #include "base/fail.h"
-#include "frontend/doubt_tag.h"
+#include "client/doubt_tag.h"
 #include "frontend/gap_notice.h"
 #include "frontend/sources.h"
 
@@ -60,6 +60,18 @@ DoubtNotice find_doubt_notice(Reader& reader, std::span<const Instant> instants,
   Result<std::vector<std::string>> names =
       names_in_doubt(reader, instants, sources_of(reader, instants.back(), options));
   return names ? DoubtNotice{std::move(*names)} : DoubtNotice{.why_not = names.error()};
+}
+
+DoubtNotice find_late_doubts(const Dataset& dataset, Instant from, Instant to,
+                             const ReadOptions& options) {
+  const auto overlaps = [&](const DoubtedSpan& span) { return span.from <= to && span.to > from; };
+  std::vector<std::string> names;
+  for (const SensorId id : options.sensors ? *options.sensors : dataset.select(options.filter)) {
+    const Sensor* sensor = dataset.find(id);
+    if (sensor != nullptr && std::ranges::any_of(doubted_spans(sensor->tags), overlaps))
+      names.push_back(sensor->name);
+  }
+  return {std::move(names)};
 }
 
 }  // namespace freezeframe

@@ -18,4 +18,8 @@ struct DoubtNotice {
 DoubtNotice find_doubt_notice(Reader& reader, std::span<const Instant> instants,
                               const ReadOptions& options);
 
+// For the late log's records in (from, to]. Their span need not be final, so it asks no group.
+DoubtNotice find_late_doubts(const Dataset& dataset, Instant from, Instant to,
+                             const ReadOptions& options);
+
 }  // namespace freezeframe

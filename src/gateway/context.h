@@ -16,6 +16,7 @@
 
 namespace freezeframe::gateway {
 
+class ClockDoubts;
 class Spool;
 
 // Something that an operator may want in the log.
@@ -179,6 +180,7 @@ struct Context {
   std::optional<Instant> leap_midnight;
 
   Spool* spool = nullptr;
+  ClockDoubts* clock_doubts = nullptr;
   Registrations registrations;
 
   // Records that seem `future`, and their sensors' later ones, until the next turn. The process may

@@ -81,7 +81,8 @@ bool is_in_span(SensorTime time) {
 
 bool tells_the_time(const Offer& offer) {
   return (offer.flags &
-          (flag::unlocked | flag::untimed | flag::leap_second | came_in_another_boot)) == 0;
+          (flag::unlocked | flag::untimed | flag::leap_second | came_in_another_boot)) == 0 &&
+         offer.ticket != time_is_the_gateways;
 }
 
 // A caller that was pushed back holds all its groups, so it must not hold a quick class for long.
@@ -99,6 +100,7 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
       causes_(context_),
       buffer_limit_(context_.setup.options.buffer_bytes),
       late_paid_at_(now.steady) {
+  context_.clock_doubts = &clock_doubts_;
   read_clock(now);
   if (context_.policy.numbers_runs) {
     context_.run = std::max<std::int64_t>(now.wall.time_since_epoch().count(), 1);
@@ -194,6 +196,7 @@ void Core::place(const Sensor& sensor) {
     writer = &writer_of(sensor.home());
   }
   places_[raw(sensor.id)] = {writer, writer->add(sensor, SensorState::Presence::here)};
+  clock_doubts_.on_adopted(sensor.id);
   plan_move(sensor.id);
 }
 
@@ -221,13 +224,20 @@ void Core::release(std::span<const SensorId> sensors) {
 
 // ---- Records ----
 
-void Core::add_source(Source& source) { sources_.push_back({&source, context_.drained}); }
+void Core::add_source(Source& source) {
+  sources_.push_back({&source, context_.drained});
+  if (auto* clocked = dynamic_cast<ClockedSource*>(&source)) {
+    clocked_source_ = clocked;
+    clocked->on_clock(context_.clock_confirmed);
+  }
+}
 
 void Core::add_source(CallersQueue& queue) {
   sources_.push_back({&queue, context_.drained, PushBack(queue)});
 }
 
 void Core::remove_source(Source& source) {
+  if (&source == clocked_source_) std::exchange(clocked_source_, nullptr)->on_doubts(take_doubts());
   std::erase_if(sources_, [&](const Polled& each) { return each.source == &source; });
 }
 
@@ -293,6 +303,8 @@ void Core::take(std::span<const Offer> offers) {
     if (place->writer != nullptr) place->writer->sensors().prefetch_hot(place->index);
     ++offer;
   }
+  if ((flags & came_in_another_boot) != 0 || clock_doubts_.watches_offers()) [[unlikely]]
+    clock_doubts_.on_offers(offers);
   if (is_untimed(flags)) untimed_at_ = context_.now.steady;
   // Whether these need their clocks or lines is guessed from those before.
   if (std::exchange(context_.fetches, 0) > offers.size() / 16) {
@@ -331,8 +343,10 @@ void Core::hear(const Offer& offer) {
   const Place* place = place_of(offer.key.sensor);
   if (place != nullptr && place->writer->sensors().hot(place->index).trusted &&
       is_in_span(offer.time) && tells_the_time(offer)) {
-    clock_.hear_sensor(offer.key.sensor, Instant{offer.time.time_since_epoch()} + offer.waited,
-                       context_.now.steady);
+    const Instant shown = instant_of(offer.time) + offer.waited;
+    offer.ticket == second_is_the_gateways
+        ? clock_.hear_fraction(offer.key.sensor, shown, context_.now.steady)
+        : clock_.hear_sensor(offer.key.sensor, shown, context_.now.steady);
   }
 }
 
@@ -372,7 +386,7 @@ void Core::shed() {
 
 // True if the clock was moved.
 bool Core::read_clock(Now now) {
-  const OwnClock::Reading reading = clock_.read(now, heard_through_);
+  const OwnClock::Reading reading = clock_.read(now, heard_through_, context_.dataset->max_skew);
   context_.now = now;
   context_.clock = reading.instant;
   context_.clock_read_at = now.steady;
@@ -381,7 +395,9 @@ bool Core::read_clock(Now now) {
   if (reading.moved != Duration::zero()) note_clock_moved(reading.moved);
   if (clock_.confirmed() && !std::exchange(context_.clock_confirmed, true)) {
     context_.keys.on_clock_confirmed(context_.clock, now.steady);
+    if (clocked_source_ != nullptr) clocked_source_->on_clock(true);
   }
+  clock_doubts_.on_reading(clock_, reading);
   return reading.moved != Duration::zero();
 }
 
@@ -439,6 +455,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
               frontier->reading->asked_at);
     clock_.hear_ceiling(group, from, frontier->reading->ceiling, frontier->reading->asked_at,
                         context_.now.steady);
+    wall_check_.on_reading(group, from, *frontier->reading);
   }
   if (const auto* ask = std::get_if<AskWriter>(&message); ask && writers_.contains(group)) {
     for (const AskWriter::Handed& each : ask->handed) {
@@ -492,6 +509,7 @@ Uptime Core::on_turn(Now now) {
     next = std::min({next, gathers_until_, context_.records_awaited_at});
   if (spool_) next = std::min(next, tend_spool());
   if (!doubted_.empty()) next = std::min(next, now.steady + full_poll_after);
+  if (clocked_source_ != nullptr && clock_doubts_.any()) clocked_source_->on_doubts(take_doubts());
   return std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
 }
 
@@ -510,7 +528,12 @@ void Core::judge_early() {
     set_came(offer, context_.came(offer));
     early.waited = offer.waited;
     if (!is_untimed(early.flags)) early.flags |= unjudged;
+    wall_check_.on_early(early);
     doubted_.push_back(std::move(early));
+  }
+  if (wall_check_.is_open() && !fatal_) {
+    for (const auto& [group, writer] : writers_) wall_check_.ask(group);
+    return;
   }
   if (doubted_.empty() || ((clock_.may_follow_step() || clock_.awaits_sensors()) &&
                            heard_through_ < doubted_.front().arrival.earliest + Spool::patience &&

@@ -3,7 +3,9 @@
 #pragma once
 
 #include "gateway/archive_writer.h"
+#include "gateway/clock/clock_doubts.h"
 #include "gateway/clock/own_clock.h"
+#include "gateway/clock/wall_check.h"
 #include "gateway/cut_off.h"
 #include "gateway/group_writer.h"
 #include "gateway/live/push_back.h"
@@ -117,6 +119,10 @@ class Core final : public Machine, private Intake {
   // Adds the clocks of a few sensors from id `next` on, since all at once would delay a seal.
   // Gives the id to go on from, if there are more.
   std::optional<SensorId> report_clocks(SensorId next, std::vector<ClockReport>& clocks) const;
+
+  // What has been found since the last call. A `ClockedSource` is given them instead.
+  std::vector<ClockDoubt> take_doubts() { return clock_doubts_.take(); }
+
   const std::optional<Error>& fatal() const { return fatal_; }
   Instant clock() const { return context_.clock; }
   Life life() const { return context_.dataset->life; }
@@ -187,6 +193,9 @@ class Core final : public Machine, private Intake {
 
   Context context_;
   OwnClock clock_;
+  ClockDoubts clock_doubts_{context_};
+  WallCheck wall_check_{context_, clock_};
+  ClockedSource* clocked_source_ = nullptr;
   std::vector<Held> doubted_;  // They seem `future`, but a step of the clock may yet be followed.
   std::optional<Spool> spool_;
   std::optional<OldNames> old_names_;

@@ -388,7 +388,7 @@ Uptime HostedGroup::run_parts(Now now) {
   return std::min({
       rests || !may_rest() ? never : rest_.awake_until(),
       parts_->reads.on_turn(now),
-      parts_->keys.on_turn(clock.shown(now), clock.kept(now)),
+      parts_->keys.on_turn(clock.shown(now), clock.kept(now), now.wall),
       parts_->directory ? parts_->directory->on_turn(clock.middle(now)) : never,
       parts_->cuts && parts_->directory
           ? parts_->cuts->on_turn(parts_->directory->entries(), parts_->directory->is_writer(now),

@@ -51,10 +51,11 @@ void KeyService::on_disconnect(Peer peer, Now /*now*/) {
   std::erase_if(requests_, [&](const auto& entry) { return entry.first.first == peer; });
 }
 
-Uptime KeyService::on_turn(Now now, Instant ceiling) {
+Uptime KeyService::on_turn(Now now, Instant ceiling, Instant wall) {
   causes_.on_turn(now);
   // Only now has the clock been read since they came.
-  for (const auto& [from, ask] : frontier_asks_) tell_frontier(from, ask, now.wall, ceiling);
+  for (const auto& [from, ask] : frontier_asks_)
+    tell_frontier(from, ask, {ask.asked_at.value_or(long_ago), now.wall, ceiling, wall});
   frontier_asks_.clear();
   if (requests_.empty() && !paced_) return never;
   std::erase_if(requests_, [&](const auto& entry) {
@@ -73,12 +74,12 @@ Uptime KeyService::on_turn(Now now, Instant ceiling) {
   return start_paced(now);
 }
 
-void KeyService::tell_frontier(Peer to, const AskFrontier& ask, Instant clock, Instant ceiling) {
+void KeyService::tell_frontier(Peer to, const AskFrontier& ask, Frontier::Reading reading) {
   if (!context_.replica.verified()) return;
   const Instant frontier = context_.replica.frontier();
   Frontier answer{frontier, ask.since, context_.history.moves(ask.since, frontier),
                   context_.replica.current()->term};
-  if (ask.asked_at) answer.reading = {*ask.asked_at, clock, ceiling};
+  if (ask.asked_at) answer.reading = reading;
   const Stream* latest = context_.replica.current()->latest_in(ask.slot);
   if (latest != nullptr && !latest->closed)
     answer.slot_sealed = context_.replica.delivered_seal(latest->id);

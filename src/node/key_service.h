@@ -15,7 +15,7 @@ class KeyService {
 
   void on_message(Peer from, KeyMessage&& message, Now now);
   void on_disconnect(Peer peer, Now now);
-  Uptime on_turn(Now now, Instant ceiling);  // As gateways are shown them.
+  Uptime on_turn(Now now, Instant ceiling, Instant wall);  // As gateways are shown them.
 
  private:
   using RequestKey = std::pair<Peer, std::uint64_t>;
@@ -31,7 +31,7 @@ class KeyService {
 
   template <class Ask>
   void park(Peer from, Ask ask, bool paced, Now now);
-  void tell_frontier(Peer to, const AskFrontier& ask, Instant clock, Instant ceiling);
+  void tell_frontier(Peer to, const AskFrontier& ask, Frontier::Reading reading);
   Uptime start_paced(Now now);
   template <class Ask>
   bool has_reached(const Ask& ask);

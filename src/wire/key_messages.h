@@ -220,6 +220,7 @@ struct Frontier {
     Uptime asked_at;
     Instant clock;
     Instant ceiling = beginning_of_time;  // The time that its group has kept, if it is known (C4).
+    Instant wall = beginning_of_time;     // Its wall clock, even if that is past the ceiling.
   };
   std::optional<Reading> reading;
 

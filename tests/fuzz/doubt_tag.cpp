@@ -1,5 +1,5 @@
 // Any program may set a sensor's tags. Whatever is there, no doubt is lost when another is added.
-#include "frontend/doubt_tag.h"
+#include "client/doubt_tag.h"
 
 #include "base/check.h"
 #include "directory/names.h"

@@ -50,6 +50,7 @@ class HeardStream final : public Heard, public iec61850::Sink {
   PmuFacts facts_with(const TapSettings& settings) const;
 
   void on_mistimed(std::size_t /*count*/, SensorTime first, SensorTime last) override;
+  void on_seconds_in_doubt(SensorTime first, SensorTime last) override;
   void on_second_unknown(SensorTime first) override;
   std::uint8_t* add_hearsay(SensorTime time, Instant arrival, std::uint32_t flags) override;
   void follow_lifetime();
@@ -63,13 +64,16 @@ class HeardStream final : public Heard, public iec61850::Sink {
 
  private:
   Duration unusual_lifetime() const;
-  void follow_sample(SensorTime time, Instant came, std::uint32_t& flags);
+  void doubt(SensorTime first, SensorTime last, const char* why);
+  Reading reading_of(SensorTime time, Instant arrival, std::uint32_t flags);
+  void follow_sample(SensorTime time, Instant arrival, std::uint32_t& flags);
 
   std::deque<Tap>& taps_;
   Router& router_;
   Duration measuring_time_;
   Duration lifetime_{};  // As its sensor was last described.
   std::uint64_t samples_ = 0;
+  Duration lead_{};                         // Of the gateway's clock, at the last sample.
   Duration least_delay_ = Duration::max();  // In this stretch of samples,
   Duration usual_delay_ = Duration::max();  // and in it or the last.
 };

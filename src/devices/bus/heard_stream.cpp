@@ -12,6 +12,8 @@ constexpr std::uint64_t stretch_size = 1024;
 // It shares no factor with the number of samples in a frame, whose first has waited longest.
 constexpr std::uint64_t measure_every = 17;
 
+constexpr Duration clock_move_min = 250ms;
+
 // The code of a clock that is within a millisecond, which the gateway never corrects.
 constexpr std::uint32_t taken_at_its_word = 7U << flag::clock_quality_shift;
 
@@ -72,13 +74,22 @@ void HeardStream::follow_lifetime() {
 }
 
 void HeardStream::on_mistimed(std::size_t /*count*/, SensorTime first, SensorTime last) {
+  doubt(first, last, "its samples were timed by a rate that its count has disproved");
+}
+
+void HeardStream::on_seconds_in_doubt(SensorTime first, SensorTime last) {
+  doubt(first, last, "its samples seem to have been whole seconds behind, on a slow path");
+}
+
+void HeardStream::doubt(SensorTime first, SensorTime last, const char* why) {
+  router_.note_news();
   const DoubtedSpan span{as_instant(first), as_instant(last)};
   for (const RoutePtr& route : routes_) tap().misread_spans.push_back({route->pmu, span});
   log_event(Level::error, "values_in_doubt",
             {{"device", label},
              {"from", format_instant(span.from)},
              {"to", format_instant(span.to)},
-             {"why", "its samples were timed by a rate that its count has disproved"}});
+             {"why", why}});
 }
 
 void HeardStream::on_second_unknown(SensorTime first) {
@@ -93,12 +104,27 @@ void HeardStream::leave_route() {
   router_.note_news();
 }
 
+Reading HeardStream::reading_of(SensorTime time, Instant arrival, std::uint32_t flags) {
+  if (stream.identity.protocol != iec61850::Protocol::sv)
+    return {time, arrival,
+            flags | ((flags & iec61850::status::observed) != 0 ? borrowed::time : 0)};
+  using enum iec61850::SampledStream::Basis::Kind;
+  const auto [kind, lead] = static_cast<const iec61850::SampledStream&>(stream).basis();
+  if (kind != stated) flags |= borrowed::second | (kind == held_up ? borrowed::held_up : 0);
+  Reading reading{time, arrival, flags};
+  router_.borrowed_times().settle(reading, lead);
+  return reading;
+}
+
 std::uint8_t* HeardStream::add(SensorTime time, Instant arrival, std::uint32_t flags) {
+  const Reading reading = reading_of(time, arrival, flags);
+  time = reading.time;
+  flags = reading.flags;
   const Instant came = router_.retimed(arrival);
   last_delay = came.time_since_epoch() - time.time_since_epoch();
   locked = (flags & flag::unlocked) == 0;
   if (stream.identity.protocol == iec61850::Protocol::sv) [[likely]] {
-    follow_sample(time, came, flags);
+    follow_sample(time, arrival, flags);
   } else {
     silent = (flags & iec61850::status::silent) != 0;
     // Its times show no delay, and a change that is late is observed instead.
@@ -115,7 +141,8 @@ std::uint8_t* HeardStream::add_hearsay(SensorTime time, Instant arrival, std::ui
       .values.data();
 }
 
-void HeardStream::follow_sample(SensorTime time, Instant came, std::uint32_t& flags) {
+void HeardStream::follow_sample(SensorTime time, Instant arrival, std::uint32_t& flags) {
+  const Instant came = router_.retimed(arrival);
   least_delay_ = std::min(least_delay_, last_delay);
   usual_delay_ = std::min(usual_delay_, last_delay);
   if (++samples_ % stretch_size == 0) usual_delay_ = std::exchange(least_delay_, Duration::max());
@@ -124,6 +151,9 @@ void HeardStream::follow_sample(SensorTime time, Instant came, std::uint32_t& fl
   const bool is_believed = (flags & iec61850::status::local_clock) != 0 &&
                            std::chrono::abs(usual_delay_) <= timing::local_clock_error_max;
   if (is_believed) flags |= taken_at_its_word;
+  // No sample is missing where the gateway's clock was moved.
+  const Duration lead = came - arrival;
+  if (std::chrono::abs(lead - std::exchange(lead_, lead)) > clock_move_min) missing.restart();
   if (const std::int16_t rate = routes_.front()->pmu.data_rate; rate != 0)
     missing.add(report_number(time, rate), last_delay, Duration(1'000'000'000 / rate));
   if (measuring_ && samples_ % measure_every == 1) [[unlikely]] {

@@ -39,6 +39,12 @@ constexpr Duration stepped_together = 500ms;
 // A path's jitter could pass for a smaller rise, so such rises are left to add up.
 constexpr Duration rise_min = nodes_alone_min / 2;
 
+// No time service slews a clock by more than one part in this many.
+constexpr int slew_parts = 10;
+
+// The nodes let batches wait for their ceiling only while it is under a minute behind.
+constexpr Duration lead_followed_max = 50s;
+
 constexpr Duration third_vote_awaited = 500ms;
 
 constexpr Duration leap_slack = 50ms;
@@ -47,6 +53,8 @@ Duration offset_of(Instant instant, Uptime now) {
   return instant.time_since_epoch() - now.time_since_epoch();
 }
 
+Duration whole_seconds(Duration span) { return std::chrono::round<std::chrono::seconds>(span); }
+
 }  // namespace
 
 OwnClock::OwnClock(Now now)
@@ -54,9 +62,11 @@ OwnClock::OwnClock(Now now)
       wall_offset_(offset_),
       hearing_length_(hearing_first),
       hearing_end_(now.steady + hearing_first),
-      agreed_at_(now.steady) {}
+      agreed_at_(now.steady),
+      wall_close_at_(now.steady) {}
 
-OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
+OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_skew) {
+  const bool was_confirmed = confirmed_;
   heard_through_ = std::min(heard_through, now.steady);
   for (auto& [node, bounds] : heard_.nodes) {
     bounds.least = std::max(bounds.least, offset_of(bounds.latest, now.steady));
@@ -84,10 +94,15 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
     reading.moved = wall_offset - offset_;
     heard_ = {};
     sensors_.reset();
+    if (nodes_) *nodes_ += reading.moved;
   } else if (stepped && !awaits_sensors_ && do_sensors_side_with(wall_offset) &&
              now.steady < first_sensor_at_ + sensors_remembered) {
     RARE_PATH("gateway: its first sensors undo the nodes' vote");
     reading.moved = wall_offset - offset_;
+    proposed_ = 0ns;
+  } else if (std::exchange(follows_wall_, false) && slewed_lead() > 0ns) {
+    reading.moved = wall_offset - offset_;
+    wall_rose_at_ = agreed_at_ = now.steady;
     proposed_ = 0ns;
   } else if (may_follow_step() && have_sensors_risen_too()) {
     RARE_PATH("gateway: its sensors step with its wall clock");
@@ -103,6 +118,7 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
       agreed_at_ = now.steady;
       if (heard_.nodes.size() >= 2) nodes_ = middle_node().least;
     }
+    note_dispute(wanted, max_skew, now.steady);
     const Duration before = std::exchange(proposed_, wanted);
     const bool waits = wanted <= -nodes_alone_min && !heard_.sensors && awaits_a_vote(now.steady);
     if (abs(wanted - before) <= abs(wanted) / 2 && !waits)
@@ -119,11 +135,32 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through) {
   }
   offset_ += reading.moved;
   reading.instant += reading.moved;
+  const bool wall_is_close = abs(wall_offset - offset_) <= max_skew;
+  if (was_confirmed && !reading.leapt_at && abs(reading.moved) > max_skew) {
+    // If its wall clock proves right, this clock has been wrong ever since the two parted.
+    reading.disputed_since = std::min(borne_out_at_, wall_is_close ? wall_close_at_ : never);
+  } else if (dispute_ == Dispute::open) {
+    reading.disputed_since = borne_out_at_;
+  }
+  if (wall_is_close) wall_close_at_ = now.steady;
   false_lead_ -= std::min(reading.moved, 0ns);
   review_wall_rise(now.steady);
   wall_error_ = stepped ? wall_offset - offset_ : Duration::zero();
   if (leap_midnight_ && reading.instant >= *leap_midnight_) leap_midnight_.reset();
   return reading;
+}
+
+// At the end of a hearing, which calls for a move by `wanted`.
+void OwnClock::note_dispute(Duration wanted, Duration max_skew, Uptime now) {
+  if (heard_.nodes.size() < 2) return;
+  const Bounds nodes = middle_node();
+  const auto is_apart = [&](Duration offset) {
+    return offset - max_skew > nodes.most || offset + max_skew < nodes.least;
+  };
+  if (!is_apart(offset_) && confirmed_) borne_out_at_ = now;
+  dispute_ = !is_apart(offset_ + wanted) ? Dispute::none
+             : dispute_ == Dispute::none ? Dispute::suspected
+                                         : Dispute::open;
 }
 
 // Whether most of the nodes that were heard are known to within this. An answer to a question from
@@ -137,6 +174,13 @@ bool OwnClock::is_narrow(Duration width) const {
 
 // How far the wall clock has gone ahead, in one step or many, since the sensors last judged it.
 Duration OwnClock::wall_rise() const { return wall_offset_ - offset_ - false_lead_; }
+
+Duration OwnClock::slewed_lead() const {
+  const Duration lead = wall_offset_ - offset_;
+  const Duration since = read_at_.value_or(wall_close_at_) - wall_close_at_;
+  const bool may_be_a_slew = lead <= std::min(slew_max + since / slew_parts, lead_followed_max);
+  return confirmed_ && lead >= disagreement_min && may_be_a_slew ? lead : 0ns;
+}
 
 bool OwnClock::may_follow_step() const { return wall_rise() >= rise_min; }
 
@@ -270,6 +314,12 @@ void OwnClock::hear_ceiling(GroupId group, NodeId node, Instant ceiling, Uptime 
   if (!confirmed_ && agrees_with(ceiling, not_before, now)) count_vote(group, node, true, false);
 }
 
+void OwnClock::hear_wall(GroupId group, NodeId node, Instant wall, Uptime not_before, Uptime now) {
+  if (confirmed_ || !agrees_with(wall, not_before, now)) return;
+  votes_[group].walls_agreeing.insert(node);
+  confirmed_ = votes_[group].walls_agreeing.size() >= 2;
+}
+
 // A reading of unknown age, such as the row from before a node's pause, would agree with a clock
 // that is slow by that age.
 bool OwnClock::agrees_with(Instant its_clock, Uptime not_before, Uptime now) const {
@@ -307,6 +357,19 @@ void OwnClock::hear_sensor(SensorId sensor, Instant its_clock, Uptime now) {
   last_sensor_at_ = now;
   if (!sensors_ || offset >= sensors_->offset || now > sensors_->at + sensors_remembered)
     sensors_ = {offset, now};
+}
+
+// But the fraction can show that the nodes are wrong, if it fits this clock far better than theirs.
+// As with any first sensors, that holds for a wall clock which the nodes have only just outvoted.
+void OwnClock::hear_fraction(SensorId sensor, Instant its_clock, Uptime now) {
+  if (!confirmed_) return;
+  const auto misfit = [shown = offset_of(its_clock, now)](Duration offset) {
+    return abs(offset - shown - whole_seconds(offset - shown));
+  };
+  const Duration own = now - sensors_remembered < first_sensor_at_ ? wall_offset_ : offset_;
+  const Duration nodes = nodes_.value_or(offset_);
+  const Duration better = misfit(own) + nodes_alone_min < misfit(nodes) ? own : nodes;
+  hear_sensor(sensor, its_clock + whole_seconds(better - offset_), now);
 }
 
 }  // namespace freezeframe::gateway

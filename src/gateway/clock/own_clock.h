@@ -16,12 +16,18 @@ class OwnClock {
     Instant instant;
     Duration moved{};                // By this reading.
     std::optional<Uptime> leapt_at;  // If that was for a leap second, when it began.
+    // Set while it overrules the nodes by more than `max_skew`, or as a confirmed clock is moved
+    // that far. They last bore it out then, which is `long_ago` if they never have.
+    std::optional<Uptime> disputed_since;
   };
+
+  // A wall clock may have been slewed by this much, and by a tenth of the time since.
+  static constexpr Duration slew_max = 1s;
 
   explicit OwnClock(Now now);
 
   // The sensors' records that had come by `heard_through` have all been read.
-  Reading read(Now now, Uptime heard_through = never);
+  Reading read(Now now, Uptime heard_through = never, Duration max_skew = 100ms);
 
   // What a node's clock showed between `not_before` and the next `read`. The time that comes with
   // a message will not do: it was read before the message was, on a busy machine long before.
@@ -35,6 +41,10 @@ class OwnClock {
   // vote too, since the replica's wall clock may have stepped back.
   void hear_ceiling(GroupId group, NodeId node, Instant ceiling, Uptime not_before, Uptime now);
 
+  // The replica's wall clock, if that is at most `slew_max` past the time that it shows. Two that
+  // agree with this clock confirm it.
+  void hear_wall(GroupId group, NodeId node, Instant wall, Uptime not_before, Uptime now);
+
   // Its clock is behind what its group has sealed, and so is plainly wrong. It has no vote, and one
   // other replica is then enough.
   void discount_replica(GroupId group, NodeId node);
@@ -42,11 +52,24 @@ class OwnClock {
   // Whether the nodes have agreed with it, or have set it right. Until then it may be anything.
   bool confirmed() const { return confirmed_; }
 
+  // Whether the nodes have ever shown a time within `max_skew` of it.
+  bool was_borne_out() const { return borne_out_at_ > long_ago; }
+
   // Its wall clock has gone forward, and the sensors may yet show that it was right to.
   bool may_follow_step() const;
 
+  // How far its wall clock is ahead, if a slew that it did not watch could explain that. Else zero.
+  Duration slewed_lead() const;
+
+  // The nodes' wall clocks are as far ahead, so the next reading goes by the wall clock.
+  void follow_wall() { follows_wall_ = true; }
+
   // What a sensor's clock showed at some time before `now`.
   void hear_sensor(SensorId sensor, Instant its_clock, Uptime now);
+
+  // The same, for a sensor that gives only the fraction of a second, and takes the second from this
+  // clock. That second is no evidence, so the nodes' is put in its place.
+  void hear_fraction(SensorId sensor, Instant its_clock, Uptime now);
 
   // The first sensor sides with the wall clock against the nodes, and the others are awaited.
   bool awaits_sensors() const { return awaits_sensors_; }
@@ -77,6 +100,7 @@ class OwnClock {
     boost::container::flat_set<NodeId> heard;
     boost::container::flat_set<NodeId> agreeing_or_behind;
     bool any_agrees = false;
+    boost::container::flat_set<NodeId> walls_agreeing;
   };
 
   struct Shown {
@@ -84,12 +108,16 @@ class OwnClock {
     Uptime at;
   };
 
+  // Whether it overrules the nodes. A pause can mislead one hearing, so it takes two to say so.
+  enum class Dispute : std::uint8_t { none, suspected, open };
+
   Duration wall_rise() const;
   bool have_sensors_risen_too() const;
   void review_wall_rise(Uptime now);
   bool do_sensors_side_with(Duration wall_offset) const;
   Bounds middle_node() const;
   void weigh_sensors(Duration wall_offset, Uptime now);
+  void note_dispute(Duration wanted, Duration max_skew, Uptime now);
   Duration verdict(Duration wall_offset) const;
   bool awaits_a_vote(Uptime now) const;
   bool agrees_with(Instant its_clock, Uptime not_before, Uptime now) const;
@@ -108,6 +136,7 @@ class OwnClock {
   Uptime last_sensor_at_ = long_ago;
   Duration proposed_{};  // The move that the last hearing called for.
   bool differed_ = false;
+  bool follows_wall_ = false;
   bool confirmed_ = false;
   int hearings_ = 0;  // Before that.
   boost::container::flat_map<GroupId, Votes> votes_;
@@ -123,6 +152,9 @@ class OwnClock {
   Duration hearing_length_;
   Uptime hearing_end_;
   Uptime agreed_at_;  // When a hearing last ended with no such jump.
+  Dispute dispute_ = Dispute::none;
+  Uptime borne_out_at_ = long_ago;  // When the nodes were last within `max_skew` of it,
+  Uptime wall_close_at_;            // and its wall clock.
 };
 
 }  // namespace freezeframe::gateway

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "gateway/clock/clock_doubts.h"
 #include "gateway/spool/entry.h"
 #include "gateway/spool/spooled_runs.h"
 #include "wire/frame_keys.h"
@@ -452,12 +453,14 @@ bool Spool::read(Parcel& parcel) {
     }
     SpoolBody& body = *decoded;
     if (!of_this_run) {
-      body.date_arrivals({boot_,
-                          {context_.clock_at(started_at_), started_at_},
-                          context_.dataset->created.value_or(any_time),
-                          context_.dataset->max_skew,
-                          boots_,
-                          parcel.extent->file->sensors_correction});
+      const Hindsight known{boot_,
+                            {context_.clock_at(started_at_), started_at_},
+                            context_.dataset->created.value_or(any_time),
+                            context_.dataset->max_skew,
+                            boots_,
+                            parcel.extent->file->sensors_correction};
+      if (context_.clock_doubts != nullptr) context_.clock_doubts->on_left(body, known);
+      body.date_arrivals(known);
     }
     if (body.is_of_old_release && context_.setup.options.session_of)
       replace_spare_keys(context_, body.records);

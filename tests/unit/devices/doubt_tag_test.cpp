@@ -1,4 +1,4 @@
-#include "frontend/doubt_tag.h"
+#include "client/doubt_tag.h"
 
 #include <gmock/gmock.h>
 

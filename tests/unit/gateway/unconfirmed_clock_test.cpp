@@ -180,6 +180,30 @@ TEST_F(SpoolOfAnUnconfirmedRun, GoesByItsOwnClockAfterAReboot) {
   expect_only_those_future(one_early);
 }
 
+// Its clock and its device may have been equally fast.
+TEST_F(SpoolOfAnUnconfirmedRun, IsInDoubtAfterAReboot) {
+  const Instant first = rig.now() + 300ms;
+  spool_with(300ms, [](std::uint64_t) { return 300ms; });
+  reboot(-1h);
+  rig.pause_group(0, false);
+  Station& next = start(0s);
+  rig.run_for(1s);
+  const std::vector<ClockDoubt> doubts = next.core().take_doubts();
+  ASSERT_EQ(doubts.size(), 1U);
+  EXPECT_EQ(doubts[0].sensor, sensor);
+  EXPECT_LE(doubts[0].from, first);
+  EXPECT_GE(doubts[0].to, first + 30ms);
+}
+
+TEST_F(SpoolOfAnUnconfirmedRun, IsNotInDoubtInTheSameBoot) {
+  spool_with(300ms, sound);
+  rig.pause_group(0, false);
+  Station& next = start(0s);
+  rig.run_for(1s);
+  EXPECT_EQ(next.recovered.size(), 30U);
+  EXPECT_TRUE(next.core().take_doubts().empty());
+}
+
 TEST_F(SpoolOfAnUnconfirmedRun, AlsoIfTheNextBootHasRunLongerAndHasAWrongClock) {
   spool_with(0s, most_early);
   reboot(1h);

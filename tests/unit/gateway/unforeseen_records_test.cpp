@@ -111,17 +111,5 @@ TEST(FrameThatOneOfAPairHearsEarly, HasOneVerdict) {
   EXPECT_EQ(rig.stored().size(), 0U);
 }
 
-TEST(FastGatewayWithOneFastDevice, SavesNoFrameAtItsFalseTime) {
-  Rig rig({.lateness = 250ms});
-  const SensorId pmu = rig.add_sensor(0);
-  rig.run_for(300ms);
-  rig.gateway_clock_error = 300ms;
-  Station& gateway = rig.add_gateway({pmu}, {.slot = "north"}, false);
-  rig.run_rounds(2000, [&](std::uint64_t seq) { gateway.send({pmu, seq, rig.now() + 300ms}); });
-  rig.run_for(1s);
-  const ExpectedToFail known("gateway.count");
-  EXPECT_EQ(gateway.count(Verdict::saved), 0U);
-}
-
 }  // namespace
 }  // namespace freezeframe::gateway::unforeseen_records_test
