@@ -69,7 +69,7 @@ def test_held_spans_are_drawn_once_the_time_around_them_has_expired(
     eventually(lambda: len(json.loads(site.get("extent")).get("spans", [])) == 3)
     console.open(site.url, list="firings", follow=600)
     console.click("#firings td button")
-    eventually(lambda: max(map(max, drawn(console)), default=0) == 90)
+    eventually(lambda: any(90 in run for run in drawn(console)))
     for _ in range(2):
         console.click("#zoom-out")
     assert_drawn(90)

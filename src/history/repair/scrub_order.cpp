@@ -1,5 +1,7 @@
 #include "history/repair/scrub_order.h"
 
+#include <ranges>
+
 #include "history/reading/remote_files.h"
 
 namespace freezeframe::storage {
@@ -33,12 +35,12 @@ std::optional<NextFile> first_after(const Tree& tree, const std::vector<FileRef>
 
 std::optional<NextFile> last_before(const Tree& tree, const std::vector<FileRef>& files,
                                     FilePosition position) {
-  for (auto ref = files.rbegin(); ref != files.rend(); ++ref) {
-    if (!tree.base().keeps(*ref)) continue;
-    if (position_of(*ref) < position) return NextFile{*ref, position_of(*ref)};
-    if (!ref->has_children() || ref->from >= position.through) continue;
-    const auto children = children_of(tree, *ref);
-    if (!children) return NextFile{*ref, after_all_at(ref->from)};
+  for (const FileRef& ref : std::views::reverse(files)) {
+    if (!tree.base().keeps(ref)) continue;
+    if (position_of(ref) < position) return NextFile{ref, position_of(ref)};
+    if (!ref.has_children() || ref.from >= position.through) continue;
+    const auto children = children_of(tree, ref);
+    if (!children) return NextFile{ref, after_all_at(ref.from)};
     if (const auto child = last_before(tree, *children, position)) return child;
   }
   return std::nullopt;
