@@ -38,6 +38,7 @@ class SensorRecords(NamedTuple):
     values: Array
     stamps: Array  # These two are empty unless the table is one of our own answers.
     flags: Array
+    time_texts: list[str]  # The times as they were spelled, if they were all text.
 
 
 @dataclass(frozen=True)
@@ -230,6 +231,8 @@ def split_by_sensor(
         moved = (flags & _MOVED_STAMP != 0) & (time in ("time", "stamp"))
         stamps = np.where(moved, _times_of("stamp", columns["stamp"], zone), times)
         times = np.where(moved, _times_of("time", columns["time"], zone), times)
+    spelled = columns[time].values
+    is_text = spelled.dtype.kind == "O" and all(isinstance(each, str) for each in spelled)
 
     def records_of(name: str, rows: Array | slice) -> SensorRecords:
         absent = {h: column for h, column in channels.items() if _is_absent(column, rows, own)}
@@ -249,7 +252,8 @@ def split_by_sensor(
         packed = pack(values, dtype_of(typed), len(times[rows]))
         units = [channels[h].unit for h in present]
         return SensorRecords(name, typed, units, times[rows], packed,
-                             stamps[rows] if own else stamps, flags[rows] if own else flags)
+                             stamps[rows] if own else stamps, flags[rows] if own else flags,
+                             spelled[rows].tolist() if is_text else [])
 
     if sensor in columns and sensor != time:
         return [records_of(*group) for group in _rows_by_sensor(_whole(sensor, columns[sensor]))]

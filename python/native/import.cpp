@@ -1,7 +1,10 @@
 #include "import/import.h"
 
+#include <numeric>
+
 #include "base/fail.h"
 #include "binding.h"
+#include "formats/csv/fractions.h"
 #include "formats/csv/remarks.h"
 #include "formats/mixed_sources.h"
 #include "import/namesakes.h"
@@ -11,14 +14,38 @@ namespace freezeframe::python {
 namespace {
 
 // A sensor's name, channels, units, times and values; and its stamps and flags, which are empty
-// unless a read gave the table.
-using SensorRecords = std::tuple<std::string, std::vector<ChannelTuple>, std::vector<std::string>,
-                                 py::buffer, py::buffer, py::buffer, py::buffer>;
+// unless a read gave the table; and its times as they were spelled, if they were text.
+using SensorRecords =
+    std::tuple<std::string, std::vector<ChannelTuple>, std::vector<std::string>, py::buffer,
+               py::buffer, py::buffer, py::buffer, std::vector<std::string>>;
 
 template <class T>
 std::vector<T> copy_of(const py::buffer& buffer) {
   const Items<T> items(buffer);
   return {items.span().begin(), items.span().end()};
+}
+
+// Times that are text may lack the leading zeros of their fractions, as those of a file may.
+Result<> check_spelling(const formats::Recording& recording, std::span<const std::string> texts,
+                        std::vector<std::string>& notes) {
+  if (texts.size() != recording.size() || !recording.stamps.empty()) return {};
+  std::vector<formats::Fraction> fractions;
+  fractions.reserve(texts.size());
+  for (const std::string& text : texts) fractions.emplace_back(formats::fraction_in(text));
+  std::vector<std::uint32_t> rows(texts.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  const std::span<const std::uint32_t> all = rows;
+  std::vector<formats::Guess> guesses;
+  const Result<> sound = formats::check_fractions(fractions, recording.times, {&all, 1}, guesses);
+  const auto about = [&](const std::string& text) {
+    return fmt::format(
+        "sensor '{}': {}. That is a flag of the command `import`; in a table, write "
+        "every fraction with the same number of digits",
+        recording.sensor.name, text);
+  };
+  if (!sound) return fail(ErrorCode::invalid, "{}", about(sound.error().message));
+  for (const formats::Guess& guess : guesses) notes.push_back(about(guess.note));
+  return {};
 }
 
 // Gives the notes. `one_source` is the caller's word that the rows are all of one.
@@ -29,7 +56,7 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
                                         const std::optional<std::string>& stat_covers) {
   std::vector<formats::Recording> recordings;
   recordings.reserve(sensors.size());
-  for (const auto& [name, channels, units, times, values, stamps, flags] : sensors) {
+  for (const auto& [name, channels, units, times, values, stamps, flags, texts] : sensors) {
     recordings.push_back({.sensor = specs_of({name}, channels, {}, 0).front(),
                           .times = copy_of<SensorTime>(times),
                           .flags = copy_of<std::uint32_t>(flags),
@@ -41,7 +68,8 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
   std::vector<std::string> notes;
   ImportReport report = without_gil([&]() -> Result<ImportReport> {
     const formats::Namesakes namesakes = namesakes_in(cluster, dataset);
-    for (formats::Recording& recording : recordings) {
+    for (auto given = sensors.begin(); formats::Recording & recording : recordings) {
+      TRY(check_spelling(recording, std::get<7>(*given++), notes));
       if (!recording.stamps.empty()) adopt_namesake(recording, namesakes);
       const Channel* channel =
           one_source || !recording.stamps.empty() ? nullptr : find_source_channel(recording);

@@ -1,7 +1,6 @@
 #include "frontend/rollup_notice.h"
 
 #include <algorithm>
-#include <map>
 
 #include "base/fail.h"
 #include "frontend/gap_notice.h"
@@ -11,23 +10,12 @@
 namespace freezeframe {
 namespace {
 
-// A sensor that has quality words, and one of those.
-using Suspects = std::map<SensorId, std::string>;
-
-Suspects with_quality_words(const Dataset& dataset) {
-  Suspects found;
+bool has_quality_words(const Dataset& dataset) {
   const Schema* last = nullptr;
-  const Channel* word = nullptr;
-  for (const Sensor& sensor : dataset.sensors) {
-    if (std::exchange(last, sensor.schema.get()) != sensor.schema.get()) {
-      const std::vector<Quality> qualities = qualities_of(*last);
-      const auto first = std::ranges::find_if(
-          qualities, [](const Quality& quality) { return quality && quality->is_word; });
-      word = first != qualities.end() ? &last->channels[first - qualities.begin()] : nullptr;
-    }
-    if (word != nullptr) found.emplace(sensor.id, word->name);
-  }
-  return found;
+  return std::any_of(dataset.sensors.begin(), dataset.sensors.end(), [&](const Sensor& sensor) {
+    return std::exchange(last, sensor.schema.get()) != sensor.schema.get() &&
+           std::ranges::any_of(qualities_of(*last), &Quality::has_value);
+  });
 }
 
 Result<std::vector<std::string>> names_with_values_left_out(Reader& reader, Instant from,
@@ -39,20 +27,11 @@ Result<std::vector<std::string>> names_with_values_left_out(Reader& reader, Inst
       (!dataset->archive && from > beginning_of_time &&
        wall_now() - from < dataset->least_retention))
     return {};
-  const Suspects suspects = with_quality_words(*dataset);
-  if (suspects.empty()) return {};
-  const CatalogView view = TRY(reader.catalog_at(to, options));
-  ReadOptions narrow{
-      .sensors = std::vector<SensorId>(), .wait = options.wait, .replica = options.replica};
-  for (const auto& [sensor, word] : suspects) {
-    if (!std::ranges::binary_search(view.sensors, sensor)) continue;
-    narrow.sensors->push_back(sensor);
-    if (std::ranges::count(narrow.channels, word) == 0) narrow.channels.push_back(word);
-  }
-  if (narrow.sensors->empty()) return {};
+  if (!has_quality_words(*dataset)) return {};
+  // HTTP gives the notice before the answer, so the notice needs a read of its own.
   std::vector<std::string> names;
-  TRY(reader.summary(from, to, 1, narrow, [&](const Summary& summary) -> Result<> {
-    if (summary.lacks_partly_bad) names.push_back(view.dataset->find(summary.sensor)->name);
+  TRY(reader.summary(from, to, 1, options, [&](const Summary& summary) -> Result<> {
+    if (summary.lacks_partly_bad) names.push_back(summary.dataset->find(summary.sensor)->name);
     return {};
   }));
   return names;

@@ -67,9 +67,11 @@ def test_a_new_step_applies_from_the_instant_that_is_printed(trio: Cluster) -> N
     start = nanos(said.partition("applies to records after ")[2].partition(". ")[0])
     assert start % (3 * SECOND) == 0  # The old step's leaf.
     eventually(lambda: nanos(now()) > start)
+    trio("sensors", "unit", "--add", "a,a.q:uint16")  # So the summary looks for rollups of 0.7.0.
     end = -(-nanos(save(trio, "bay", 7.5)) // MS) * MS
     eventually(lambda: digests(trio, f"@{end}") == [EXPIRED] * 3)
-    assert "7.5" in trio("summary", f"@{end - MS}", f"@{end}").stdout
+    summary = trio("summary", f"@{end - MS}", f"@{end}")
+    assert "7.5" in summary.stdout and "0.7.0" not in summary.stderr
 
 
 def test_a_refused_rollup_leaves_no_class(trio: Cluster) -> None:

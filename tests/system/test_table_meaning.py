@@ -55,6 +55,7 @@ def test_a_flag_settles_angles_and_a_stored_channel_can_be_put_right(trio: Clust
     trio("sensors", "a", "--dataset", "guessed", "--angle", "nothing=deg", expect=1)
     assert "--current-names" in trio("sensors", "a", "--dataset", "guessed", *settings).stderr
     assert means(trio, "now", "--dataset", "guessed") == before != [-179, 120]
+    assert "--current-names" in trio("summary", "@1", "now", "--dataset", "guessed").stderr
     assert means(trio, "now", "--dataset", "guessed", "--current-names") == [-179, 120]
 
 
@@ -84,6 +85,17 @@ def test_a_dead_pmu_hides_no_other_pmus_dip(trio: Cluster) -> None:
 
     import_text(trio, "a.csv", text, "--dataset", "open", "--keep-open", "--stat-covers", "row")
     assert "--stat-covers" in import_text(trio, "a.csv", text, "--dataset", "open", expect=1).stderr
+
+
+def test_fractions_without_leading_zeros_are_refused_until_a_flag_reads_them(trio: Cluster) -> None:
+    text = "time,v\n" + "".join(f"2023-11-14T22:13:20.{ms}Z,1\n" for ms in range(0, 200, 20))
+    refusal = import_text(trio, "a.csv", text, "--dataset", "a", expect=1).stderr
+    assert "--fraction-digits" in refusal
+    with pytest.raises(ff.Invalid, match="leading zeros"):
+        ff.connect(trio.file).import_table(pandas.read_csv(io.StringIO(text)), dataset="a")
+    import_text(trio, "a.csv", text, "--dataset", "a", "--fraction-digits", 3)
+    assert [nanos(each["time"]) for each in archived(trio, "a")] == [
+        START + ms * MS for ms in range(0, 200, 20)]
 
 
 @pytest.mark.parametrize("rates, lost", [([50, 10], 1), ([10, 50, 25], 1), ([400], 1), ([600], 1),
