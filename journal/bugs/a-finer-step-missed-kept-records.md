@@ -10,6 +10,8 @@
 
 **Not taken.** A partial leaf for each minute would make a day's rollup 1,440 times as large. The old rollup cannot be made again, since its first records are gone.
 
-**Still open.** So is a fault that a test of the first try showed in the older code too: the log is not rewritten while one long leaf is made, which can fill a disk.
+**Fix.** The promise was wrong, and not the leaf. A new step begins at the end of the last leaf that may have been begun, and `dataset set` prints that instant. The compactor rounds it, so a replica that is short of room keeps to it too, and no config changes.
 
-**Test.** `Rollup.GetsAFinerStepForEveryRecordThatIsWithinTheRetention` and `LongStep.GivesWayToAFinerOneForRecordsWithinTheRetention`, which are expected to fail.
+**Still open.** A fault that a test of the first try showed in the older code too: the log is not rewritten while one long leaf is made, which can fill a disk.
+
+**Tests.** `Rollup.GetsAFinerStepFromTheInstantThatIsAnnounced`, `LongStep.GivesWayToAFinerOneAtTheEndOfItsLeaf`, `test_a_new_step_applies_from_the_instant_that_is_printed`.

@@ -14,5 +14,5 @@
 
 **Cost.** One row in memory for each publisher of each file.
 
-**What is left.** Parts that are given to separate commands, or to an amendment, or that share no publisher. Nothing then shows that they are of one network, since an archive does not keep a file's publishers or their lifetimes. `test_a_relay_that_falls_silent_between_two_imports_is_bad` is expected to fail.
+**What is left.** Parts that are given to separate commands, or to an amendment, or that share no publisher. Nothing then shows that they are of one network, since an archive does not keep a file's publishers or their lifetimes. So an import into an archive names each publisher that only one side has: see `test_a_relay_that_falls_silent_between_two_imports_is_named`. An amendment names none, since the live dataset's own gap stays listed.
 We also worked out keeping each relay's last row and lifetime in a tag of the open archive. The next command replaces that tag before it writes, so if it is interrupted, its rerun cannot make the same row again, and the archive could never be finished. It would not help parts that come in reverse order either.

@@ -17,3 +17,5 @@ The import counts the records that have a row beneath their time and none where 
 **Tests.** `test_a_row_gives_way_to_its_backlog`, `test_a_burst_does_not_give_way_to_a_slow_backlog`, `test_coarse_times_fill_just_the_gap`.
 
 **Cost.** A second pass over the records, for a fast file that cuts its times. A row that is cut by over 0.45 periods, above 450 a second in milliseconds, may still not give way to a backlog that comes after it.
+
+**Closed by a refusal.** No matching is exact once the unit nears the period, so `--amend` now refuses times whose unit is over 0.4 periods, and the second search is deleted. The bound is 0.4 and not 0.45, since a key rounds its tolerance down. Times that are whole periods apart are still accepted, as milliseconds at 1,000 a second are, unless the sensor's own record shows that they were cut. Of 150 random rates, units and offsets, 96 showed each report once and 54 were refused. See `test_times_too_coarse_for_the_rate_are_refused` and `test_milliseconds_fill_just_the_gap_and_give_way`, which replaces `test_coarse_times_fill_just_the_gap`.

@@ -21,3 +21,5 @@
 | The reader drops the row | Nodes work out summaries and events, and one group's rival can expire before the other's row. |
 | The gateway logs a marker in each former group | Every late record of a sensor that ever moved would wait for two groups, and be logged twice. |
 | No bound on the correction | The late log is in order of stamps, so each row's search would be of all of it, and no corrected record could expire before every row. |
+
+**A correction that passes a second unheard.** Nothing can show it, so `--amend` refuses a gap after which a corrected clock has not been heard, unless `--no-backlog` is given. The same holds with `--true-times`. See `test_a_tracked_clocks_open_gap_needs_a_flag`.

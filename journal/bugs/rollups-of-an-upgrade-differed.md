@@ -12,6 +12,8 @@
 
 **Why those cannot be mended.** A rollup outlives its records, and the values that it left out went with them. Records stay only under a hold, and a summary within a hold already reads those. Making that part of the rollups again would change an answer that 0.7.0 has given. That answer is true as it stands, since its `bad` counts what it left out.
 
-**Test.** `Rollup.OfAnEarlierReleaseGivesWayToAPeers`.
+**The notice.** A summary that uses such a rollup, with bad records of a sensor that has quality words, now says so. HTTP needs that before the answer, so it takes a second summary of one window. The first version asked for the catalogue of an expired instant, which always fails; a run against nodes that were built to mark their rollups as old showed that.
+
+**Tests.** `Rollup.OfAnEarlierReleaseGivesWayToAPeers`, `OldRollups.*`.
 
 **Cost.** Two small messages a second for each peer, while a replica has rollups of 0.7.0.
