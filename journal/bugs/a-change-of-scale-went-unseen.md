@@ -28,5 +28,22 @@ span since the last.
 
 **Cost.** After half a second's fault of the network, such a device's frames wait for up to a minute, and so go to the late log.
 
-**What cannot be fixed.** If the stream is unbroken and no bit is set, 30,000 under the old scale and 60,000 under the new are the same bytes at the same
-moment. The gateway cannot ask, so only the next configuration tells them apart. Waiting for it would make every frame of every such device a minute late. `test_a_change_with_no_sign_makes_no_value_wrong` is expected to fail.
+**What no frame shows.** If the stream is unbroken and no bit is set, 30,000 under the old scale and 60,000 under the new are the same bytes at the same
+moment. Only the next configuration tells them apart, and waiting for it would make every frame late.
+
+## A device that takes commands was never asked again
+
+**How it showed.** 130 s after a silent change on a sound TCP link, `at now` gave 23,000 V for 2,300 V, with no mark. The gateway asked only after a sign. A reconnection then brought the new scale and still marked nothing, since the break was taken for the place of the change.
+
+**Fix.** The gateway asks every 10 s, and `ScaleWatch` vouches for a PMU only between two equal configurations. A break or a restart no longer excuses a difference. SQL, `watch`, Python's warnings and `publish` carry the mark.
+
+| Not taken | Why |
+|---|---|
+| Holding frames until the next equal answer | Every frame would be up to 10 s late. |
+| Asking while bit 10 is up | A device may answer with the coming configuration, and its frames are then dropped until the bit falls. |
+| Never asking again after a device breaks off | Two chance breaks on a poor link would end the checks for good. The period grows instead. |
+| Storing the time of each answer | A sync every 10 s. Once a minute only widens the span after a restart. |
+
+**Tests.** `Scales.*`, `test_unannounced_changes.py`, `test_a_scale_that_changes_with_no_sign_gives_no_wrong_value`, `test_values_in_doubt.py`.
+
+**Cost.** A request every 10 s for each device, and one file a minute. A device that restarts with new scales has up to 10 s of sound values in doubt. If it does not answer while it runs, that is its whole connection. A change after the last configuration that a device ever gives stays unseen.

@@ -137,6 +137,7 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
                           const std::vector<bool>& left_out) {
   if (!std::exchange(routed_, true)) {
     doubt_config2(router_.retimed(read_arrival));
+    doubt_former_config(frame);
     find_routes();
   }
   const c37::FrameTime when = time_of(frame, config->time_base);
@@ -156,6 +157,8 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
   ++frames;
   last_arrival = router_.retimed(arrival);
   last_delay = last_arrival - as_given;
+  scales.follow(config, frame, router_.retimed(read_arrival), delay);
+  link.note_announcement(scales.is_announcing());
   // The seal cannot pass its later frames before this one is `lateness` old. So they may go unread
   // until then, and still count as offered. A clock that is tracked needs every arrival.
   link.allow_rest(locked ? gathering_ : 0s, read_arrival - delay + lateness_ - gathering_);
@@ -183,16 +186,24 @@ bool Device::take_left(const Link::Sender& former, const std::deque<c37::HeldFra
   return true;
 }
 
-void Device::on_unannounced_change(Instant from, Instant to) {
-  const DoubtedSpan span{router_.retimed(from) - std::max<Duration>(last_delay, 0s),
-                         router_.retimed(to)};
-  // The routes are still those of the former configuration, whose frames had the same layout.
-  for (std::size_t place = 0; place < routes_.size(); ++place) {
-    c37::Pmu former = routed_config_->pmus[place];
-    if (place < config->pmus.size()) former.change_count = config->pmus[place].change_count;
-    if (place >= config->pmus.size() || former != config->pmus[place] ||
-        routed_config_->time_base != config->time_base)
-      misread_spans.push_back({routes_[place]->pmu, span});
+void Device::on_confirmed(Instant arrival) {
+  scales.confirm(config, router_.retimed(link.asked_before(arrival)));
+}
+
+// `frame` is the first that is read by the present configuration.
+void Device::doubt_former_config(const c37::Frame& frame) {
+  const c37::ConfigPtr& former = scales.config();
+  const c37::ConfigPtr second = link.retold_config();
+  if (!former || (second && *second == *former)) return;
+  const std::vector<std::size_t> places = scales.misread_before(*config, frame);
+  if (places.empty()) return;
+  const DoubtedSpan span = scales.unconfirmed().value_or(DoubtedSpan());
+  const bool has_routes = former == routed_config_ && !routes_.empty();
+  for (const std::size_t place : places) {
+    misread_spans.push_back({has_routes
+                                 ? routes_[place]->pmu
+                                 : PmuFacts{spec_of(*former, place), label, former->data_rate},
+                             span});
   }
   router_.note_news();
   const std::string first = format_instant(span.from);

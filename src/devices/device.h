@@ -5,6 +5,7 @@
 #include "devices/link.h"
 #include "devices/misread_span.h"
 #include "devices/read_plan.h"
+#include "devices/scale_watch.h"
 
 namespace freezeframe::devices {
 
@@ -16,7 +17,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   void on_data(const c37::Frame& frame, Instant arrival) override;
   void on_some_data(const c37::Frame& frame, Instant read_arrival,
                     const std::vector<bool>& left_out) override;
-  void on_unannounced_change(Instant from, Instant to) override;
+  void on_confirmed(Instant arrival) override;
 
   // Discards what its present sender has sent, and hears only this host.
   void change_sender(const std::string& host);
@@ -48,6 +49,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   bool listed = true;  // Otherwise it is kept only for its counts, and in case it is listed again.
   Link link;
   c37::ConfigPtr config;
+  ScaleWatch scales;
   RouteLosses losses;
   std::uint64_t frames = 0;
   Instant last_arrival;
@@ -58,6 +60,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   SensorSpec spec_of(const c37::StreamConfig& told, std::size_t place) const;
   PmuFacts describe(std::size_t place) const;
   void doubt_config2(Instant until);
+  void doubt_former_config(const c37::Frame& frame);
   void find_routes();
   void leave_routes();
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "devices/link.h"
+#include "frontend/doubt_tag.h"
 
 namespace freezeframe::devices {
 
@@ -14,6 +15,8 @@ struct StoredSender {
   std::optional<std::uint16_t> stream;
   std::optional<c37::StreamConfig> config;
   bool lacks_config3 = false;
+  // Only in `configurations`: frames in this span may be read by it, with no other to follow them.
+  std::optional<DoubtedSpan> unconfirmed;
 
   static StoredSender of(std::string device, const Link::Sender& sender);
   Link::Sender sender() const;

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "devices/held_entries.h"
+#include "devices/timing.h"
 #include "formats/characters.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
@@ -15,13 +16,13 @@ constexpr std::uint64_t segment_size_max = 8 << 20;
 constexpr const char* configurations_name = "configurations";
 
 // It only spares frames that would be left out, so one that cannot be read is passed over.
-std::map<std::string, Link::Sender> read_configurations(const std::vector<fs::path>& folders) {
-  std::map<std::string, Link::Sender> senders;
+std::map<std::string, StoredSender> read_configurations(const std::vector<fs::path>& folders) {
+  std::map<std::string, StoredSender> senders;
   for (const fs::path& folder : folders) {
     const std::string text = read_whole_file(folder / configurations_name, SIZE_MAX).value_or("");
     const auto all = deserialize<std::vector<StoredSender>>(formats::as_bytes(text));
     if (!all) continue;
-    for (const StoredSender& each : *all) senders[each.device] = each.sender();
+    for (const StoredSender& each : *all) senders[each.device] = each;
   }
   return senders;
 }
@@ -42,16 +43,22 @@ HeldFiles::HeldFiles(const std::vector<fs::path>& folders, Feed& feed)
     inherited_.push_back(std::move(*file));
   }
   std::map<std::string, HeldRemains::OfDevice> remains = read.take();
-  std::map<std::string, Link::Sender> senders = read_configurations(folders);
+  std::map<std::string, StoredSender> senders = read_configurations(folders);
   feed_.visit([&](Feed::State& state) {
     for (const auto& device : state.devices) {
       labels_.push_back(device->label);
-      progress_.push_back({.noted = senders[device->label]});
+      const StoredSender& stored = senders[device->label];
+      Progress& progress = progress_.emplace_back(Progress{.noted = stored.sender()});
+      if (stored.config && stored.unconfirmed) {
+        progress.unconfirmed = {stored.unconfirmed->from,
+                                std::min(stored.unconfirmed->to, now.wall)};
+        device->scales.resume(progress.noted.config, *progress.unconfirmed);
+      }
       auto left = remains.extract(device->label);
       if (left) {
         device->link.resume(left.mapped().sender, left.mapped().frames, left.mapped().left_out);
       } else {
-        device->link.resume(progress_.back().noted, {}, 0);
+        device->link.resume(progress.noted, {}, 0);
       }
     }
     for (const auto& [label, left] : remains)
@@ -66,6 +73,25 @@ void HeldFiles::give_up(Feed::State& state, const std::string& label, std::uint6
              {"why", fmt::format("{} of its frames awaited a configuration, and it is no "
                                  "longer among the devices",
                                  count)}});
+}
+
+// The span reaches as far as this run may read before it stores another, since it may be killed.
+void HeldFiles::note_configuration(const Device& device, Progress& progress) {
+  const Link& link = device.link;
+  if (link.has_config() && !link.has_same_config(progress.noted)) {
+    if (link.last_sender() != progress.noted) {
+      configurations_changed_ = true;
+      progress.unconfirmed.reset();
+    }
+    progress.noted = link.last_sender();
+  }
+  const std::optional<DoubtedSpan> span = device.scales.unconfirmed();
+  if (!span || device.frames == 0 || device.scales.config() != progress.noted.config) return;
+  if (progress.unconfirmed && span->to <= progress.unconfirmed->to) return;
+  // All devices' spans end together, so that the file is written once for them all.
+  const Duration every = timing::store_unconfirmed_every;
+  progress.unconfirmed = {span->from, span->to - span->to.time_since_epoch() % every + every};
+  configurations_changed_ = true;
 }
 
 // A new one repeats what is settled, so that an older may go while a yet older stays.
@@ -108,10 +134,7 @@ Result<> HeldFiles::store(Duration waited) {
     for (std::size_t device = 0; device < progress_.size(); ++device) {
       const Link& link = state.devices[device]->link;
       Progress& progress = progress_[device];
-      if (link.has_config() && !link.has_same_config(progress.noted)) {
-        configurations_changed_ = configurations_changed_ || link.last_sender() != progress.noted;
-        progress.noted = link.last_sender();
-      }
+      note_configuration(*state.devices[device], progress);
       const std::uint64_t first = std::max(progress.stored, link.frames_released());
       if (link.held_arrival(first) == end_of_time || link.held_arrival(0) > arrived_by) continue;
       Due& due = all.emplace_back(Due{device, link.last_sender(), first});
@@ -142,7 +165,9 @@ Result<> HeldFiles::store_configurations() {
   std::vector<StoredSender> all;
   for (std::size_t device = 0; device < progress_.size(); ++device) {
     const Link::Sender& noted = progress_[device].noted;
-    if (noted.config) all.push_back(StoredSender::of(labels_[device], noted));
+    if (!noted.config) continue;
+    all.push_back(StoredSender::of(labels_[device], noted));
+    all.back().unconfirmed = progress_[device].unconfirmed;
   }
   TRY(make_folders(folder_));
   return replace_whole_file(folder_ / configurations_name, formats::as_text(serialize(all)),

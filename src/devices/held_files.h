@@ -52,10 +52,12 @@ class HeldFiles {
   struct Progress {
     std::uint64_t stored = 0;   // Its frames before this number are on disk, or never waited long.
     std::uint64_t settled = 0;  // And those before this are not needed.
-    std::optional<Link::Sender> described;  // As the last segment has it.
-    Link::Sender noted;                     // As `configurations` has it.
+    std::optional<Link::Sender> described;   // As the last segment has it.
+    Link::Sender noted;                      // As `configurations` has it,
+    std::optional<DoubtedSpan> unconfirmed;  // and likewise.
   };
 
+  void note_configuration(const Device& device, Progress& progress);
   Segment& segment();
   void add_settled(std::size_t device);
   Result<> store_configurations();

@@ -78,6 +78,13 @@ class Link {
   void hurry() {
     if (!udp_) host_.hurried_at = host_.sweep_began;
   }
+  // For the listener. A device that is announcing a change may answer with the configuration that
+  // is to come, so it is not asked until the announcement ends.
+  void note_announcement(bool is_under_way) { is_announcing_ = is_under_way; }
+  // For the listener. A configuration that came then may have been made as early as its request.
+  Instant asked_before(Instant arrival) {
+    return std::min(arrival, std::exchange(rechecked_at_, end_of_time));
+  }
   bool rested() const { return resting_; }
   void wake();
 
@@ -178,6 +185,8 @@ class Link {
   bool is_from_sender(const SocketAddress& from) const;
   void ask_for_config(bool checks);
   void ask(Uptime now);
+  void recheck_config(Uptime now);
+  void note_break(Uptime since);
   void send(c37::CommandCode code);
   void count_kernel_drops();
   std::string explain_silence() const;
@@ -235,6 +244,15 @@ class Link {
       false;                          // On this connection, with no CFG-2 to show that it listens.
   bool asks_config3_blindly_ = true;  // Not on the next one, in case that made it hang up.
   LinkLosses losses_;
+
+  // The requests for the configuration of a device that gives no sign of a change.
+  Uptime recheck_from_;                 // The last, or when its data last began.
+  Instant rechecked_at_ = end_of_time;  // The last, until a configuration comes.
+  std::uint64_t rechecks_ = 0;
+  Uptime disturbable_until_ = long_ago;  // After the last, unless it has broken off since.
+  int disturbances_ = 0;                 // In a row.
+  bool was_disturbed_ = false;           // Ever.
+  bool is_announcing_ = false;
 
   bool heard_ = false;  // Data has come since the last tick.
   int check_requests_ = 0;

@@ -117,8 +117,9 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   if (!entry.is_table())
     return fail_at(entry.source(), "a device is an address in quotes, or a table");
   const toml::table& table = *entry.as_table();
-  TRY(check_keys(table, {"address", "listen", "from", "interface", "id", "cfg", "name", "encoding",
-                         "tags", "clock", "path_delay", "formerly", "class", "protocol"}));
+  TRY(check_keys(table,
+                 {"address", "listen", "from", "interface", "id", "cfg", "name", "encoding", "tags",
+                  "clock", "path_delay", "formerly", "class", "protocol", "cfg_every"}));
   DeviceSettings device =
       TRY(parsed<DeviceSettings>(table, "address", parse_device)).value_or(DeviceSettings());
   device.listen = TRY(parsed<Address>(
@@ -140,6 +141,13 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   const auto frame = TRY(field<std::int64_t>(table, "cfg", 2));
   if (frame != 2 && frame != 3) return fail_at(table.get("cfg")->source(), R"("cfg" is 2 or 3)");
   if (table.contains("cfg")) device.asks_for = frame == 3 ? Asking::config3 : Asking::config2;
+  if (const auto every = TRY(parsed<Duration>(table, "cfg_every", parse_span))) {
+    const toml::source_region& place = table.get("cfg_every")->source();
+    if (!device.address) return fail_at(place, R"(only a device with an "address" can be asked)");
+    if (*every != 0s && (*every < 1s || *every > 24h))
+      return fail_at(place, R"("cfg_every" is from "1s" to "24h", or "0s" for never)");
+    device.asks_every = *every;
+  }
   device.name = TRY(field<std::string>(table, "name", ""));
   device.encoding = TRY(parsed<std::string>(table, "encoding", parse_encoding)).value_or("");
   device.tags = TRY(parse_tags(table));

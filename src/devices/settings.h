@@ -23,6 +23,9 @@ struct DeviceSettings {
   std::string interface;            // Where a multicast group is joined.
   std::optional<std::uint16_t> id;  // The stream's IDCODE.
   Asking asks_for = Asking::both;
+  // Between requests for its configuration while it runs, which show a change that it does not
+  // announce. Zero is never.
+  Duration asks_every = std::chrono::seconds(10);
 
   std::string name;      // In place of the station's.
   std::string encoding;  // Of names in CFG-2.

@@ -105,6 +105,11 @@ constexpr Duration held_up_from = 250ms;
 // A stop during an outage takes a second or two.
 constexpr Duration stop_awaited = 5s;
 
+// --- held_files.cpp
+
+// The next run can then tell to within this long which frames no configuration had followed.
+constexpr Duration store_unconfirmed_every = 1min;
+
 // --- link.cpp
 
 constexpr Duration ask_again_after = 500ms;
@@ -123,6 +128,11 @@ constexpr Duration needed_config3_wait = config_period + 5s;
 
 // A large CFG-3 may be slow to make, and TCP loses no request.
 constexpr Duration ask_config3_again_after = 2 * ask_again_after;
+
+// A device that breaks off this soon after a request may have done so because of it. Each time, the
+// wait for the next request grows, up to the second.
+constexpr Duration request_disturbs_within = 2 * ask_again_after;
+constexpr Duration recheck_period_max = 1h;
 
 constexpr Duration count_drops_every = 1s;
 

@@ -10,11 +10,10 @@ from typing import Any
 import pytest
 from gateways import sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from pmu import RATE, frame
 from scripted_pmu import Scripted, sending_unasked
 from site_gateway import Gateway
-from usage import archived, rows
+from usage import archived, nanos, rows
 
 
 @dataclass(frozen=True)
@@ -175,16 +174,23 @@ def test_saved_reports_are_neither_replaced_nor_added_to_another_sensor(trio: Cl
     assert everything(trio) == before and list(sensors(trio)) == ["North"]
 
 
-@known_bug("a scale that changes with no sign is not seen until a configuration comes", "== {2300}")
 def test_a_scale_that_changes_with_no_sign_gives_no_wrong_value(trio: Cluster) -> None:
+    """None, that is, which is not marked: nothing in a data frame shows the change."""
+    def doubts() -> list[str]:
+        return [each["tags"]["in_doubt"] for each in sensors(trio).values()
+                if "in_doubt" in each["tags"]]
+
     with Serving(Unit(third_factor=10)) as device:
         Gateway(trio, f'devices = ["{device.address}"]')
         eventually(lambda: everything(trio))
         with device.between_reports:
             device.unit, device.report = Unit(), lambda number, _: Unit().data(number, 2300)
-            sent = len(device.sent_on[0])
-        eventually(lambda: len(everything(trio)) > sent)
-    assert {volts for _, volts, _ in meanings(everything(trio))} == {2300}
+        first, last = map(nanos, eventually(doubts)[0].split("/"))
+        eventually(lambda: nanos(everything(trio)[-1]["stamp"]) > last)
+    unmarked = [each for each in everything(trio)
+                if each["sensor"] != "North" or not first <= nanos(each["stamp"]) <= last]
+    assert {volts for _, volts, _ in meanings(unmarked)} == {2300}
+    assert last - first < 11 * 10**9
 
 
 def test_a_renamed_pmu_keeps_its_sensor_at_a_new_address(trio: Cluster) -> None:

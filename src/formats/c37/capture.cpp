@@ -159,7 +159,7 @@ class CapturedStream : public StreamDecoder::Listener {
 
   // A device that answers a request may have changed at any time since its last answer, even before
   // its first frame. One that speaks unasked may well have changed just then.
-  void on_unannounced_change(Instant /*from*/, Instant /*to*/) override {
+  void on_unannounced_change() override {
     const Part former = std::exchange(former_, {});
     if (former.frames == former.told_at) return;
     const bool asked = requests_ != former.requests;

@@ -231,7 +231,7 @@ void StreamDecoder::take_config(const ConfigPtr& config, Instant arrival) {
     interrupted_ = true;  // The device has changed between the two, and nothing says where.
   }
   apply(told, arrival);
-  if (kind == FrameKind::config3) told_at_ = arrival;
+  if (kind == FrameKind::config3) note_told(arrival);
 }
 
 // Only a CFG-3 has the scales, so no frame is read by a CFG-2 that one may be about to follow.
@@ -309,10 +309,15 @@ void StreamDecoder::apply(const ConfigPtr& config, Instant arrival) {
   } else if (in_doubt_) {
     confirm();
   }
-  if (config->kind == FrameKind::config2) told_at_ = arrival;
+  if (config->kind == FrameKind::config2) note_told(arrival);
   watch_.note_configuration(arrival);
   needs_config3_ = has_scales_of_its_own(*config);
   in_doubt_ = interrupted_ = false;
+}
+
+void StreamDecoder::note_told(Instant arrival) {
+  told_at_ = arrival;
+  listener_.on_confirmed(arrival);
 }
 
 // The last configuration has come again. Between two changes there may still have been another,
@@ -366,8 +371,6 @@ void StreamDecoder::change_to(const ConfigPtr& config, Instant arrival) {
   changed_ = config_ ? changed_ || !retells(*config_, *config) : undescribed > 0;
   has_changed_ = has_changed_ || changed_;
   described_from_.reset();
-  former_told_at_ = told_at_;
-  replaced_at_ = arrival;
   watch_ = std::move(watch);
   config_ = config;
   listener_.on_config(config_);
@@ -379,7 +382,7 @@ void StreamDecoder::take_data(const Frame& frame, Instant arrival) {
   if (!in_doubt_) {
     before_ = watch_;
     const Sign sign = watch_.follow(frame, arrival);
-    if (watch_.found_unannounced()) listener_.on_unannounced_change(former_told_at_, replaced_at_);
+    if (watch_.found_unannounced()) listener_.on_unannounced_change();
     watch_.broke_with_earlier() ? drop_held() : release_held();
     if (sign == Sign::outdated) return void(++dropped_);
     checking_ = sign == Sign::none && options_.checks && watch_.began_afresh();

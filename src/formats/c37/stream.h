@@ -67,9 +67,12 @@ class StreamDecoder {
     virtual void on_some_data(const Frame& /*frame*/, Instant /*arrival*/,
                               const std::vector<bool>& /*left_out*/) {}
 
-    // The configuration changed between these arrivals, and no frame showed where. So those in
-    // between may have been read wrongly.
-    virtual void on_unannounced_change(Instant /*from*/, Instant /*to*/) {}
+    // The last configuration has come, for the first time or again. A CFG-2 does not count for the
+    // CFG-3 that stands in for it.
+    virtual void on_confirmed(Instant /*arrival*/) {}
+
+    // The configuration changed in an unbroken stream, and no frame showed where.
+    virtual void on_unannounced_change() {}
   };
 
   struct Options {
@@ -179,6 +182,7 @@ class StreamDecoder {
   void forget_deferred();
   ConfigPtr fullest_telling(ConfigPtr config);
   void apply(const ConfigPtr& config, Instant arrival);
+  void note_told(Instant arrival);
   void confirm();
   void change_to(const ConfigPtr& config, Instant arrival);
   void take_data(const Frame& frame, Instant arrival);
@@ -204,9 +208,7 @@ class StreamDecoder {
   Instant incomplete_arrival_;
   bool needs_config2_ = false;
 
-  Instant told_at_;         // When `config_` last came, other than as a CFG-2 that it retells.
-  Instant former_told_at_;  // Likewise for the one before it,
-  Instant replaced_at_;     // and when that was replaced.
+  Instant told_at_;  // When `config_` last came, other than as a CFG-2 that it retells.
 
   ChangeWatch watch_;   // It has seen all but the frames that are in doubt.
   ChangeWatch before_;  // That, before the last frame. A member, so that its memory is used again.

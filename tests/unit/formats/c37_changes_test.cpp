@@ -62,7 +62,7 @@ class Wire : public StreamDecoder::Listener {
     }
   }
 
-  void on_unannounced_change(Instant from, Instant to) override { doubts.emplace_back(from, to); }
+  void on_unannounced_change() override { ++doubts; }
 
   // Takes up what the decoder of another held, as after a restart of a minute.
   void resume(const Wire& former) {
@@ -72,7 +72,7 @@ class Wire : public StreamDecoder::Listener {
   }
 
   StreamDecoder decoder;
-  std::vector<std::pair<Instant, Instant>> doubts;
+  int doubts = 0;
   std::array<int, 2> scales{2, 2};
   std::array<bool, 2> up{};
   std::uint32_t second = 1000;
@@ -151,13 +151,12 @@ TEST(Changes, OnlyAChangeWithNoSignPutsValuesInDoubt) {
   wire.configure();
   wire.report(2);
   wire.configure();
-  EXPECT_TRUE(wire.doubts.empty());
-  const Instant from{std::chrono::seconds(wire.second)};
+  EXPECT_EQ(wire.doubts, 0);
   wire.report(5);
   wire.scales[1] = 4;
   wire.configure();
   wire.report(2);
-  EXPECT_THAT(wire.doubts, testing::ElementsAre(std::pair(from, from + 5s)));
+  EXPECT_EQ(wire.doubts, 1);
 }
 
 TEST(Changes, OnePmusAnnouncementDoesNotHideAnothersChange) {

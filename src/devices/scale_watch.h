@@ -1,0 +1,66 @@
+// Finds the values that a device's change of configuration may have made wrong.
+//
+// A data frame does not say which configuration it was sent under, so a PMU's scales are vouched
+// for only between two equal configurations. If the next differs, the frames since the last are in
+// doubt, unless they show where the change was: by the PMU's STAT bit 10, or by its size. A silence
+// or a new connection does not show that, since the change may have come before it.
+#pragma once
+
+#include "formats/c37/change_watch.h"
+#include "frontend/doubt_tag.h"
+
+namespace freezeframe::devices {
+
+namespace c37 = formats::c37;
+
+class ScaleWatch {
+ public:
+  // Before anything else: an earlier run read frames in this span by `config`, and ended before
+  // another configuration came.
+  void resume(c37::ConfigPtr config, DoubtedSpan unconfirmed);
+
+  // The device had this configuration at that instant, or later.
+  void confirm(const c37::ConfigPtr& config, Instant at);
+
+  // Call it for each frame that is read, which came `delay` after its own time.
+  void follow(const c37::ConfigPtr& config, const c37::Frame& frame, Instant arrival,
+              Duration delay);
+
+  // That of the last frame. It may be null.
+  const c37::ConfigPtr& config() const { return config_; }
+
+  // The span of the frames that were read by it since it last came, if there are any.
+  std::optional<DoubtedSpan> unconfirmed() const;
+
+  // Call it before following the first frame that is read by `next`. Gives the places in `config`
+  // of the PMUs whose unconfirmed values may be wrong.
+  std::vector<std::size_t> misread_before(const c37::StreamConfig& next,
+                                          const c37::Frame& frame) const;
+
+  // Whether a PMU is announcing a change in the last frame.
+  bool is_announcing() const { return is_announcing_; }
+
+ private:
+  struct Bit {
+    std::size_t offset = 0;  // Of the PMU in a frame.
+    std::optional<Instant> up_since;
+    bool seen_down = false;
+  };
+
+  void start(c37::ConfigPtr config);
+  bool announces(const Bit& bit) const;
+
+  c37::ConfigPtr config_;
+  std::vector<Bit> bits_;  // By PMU.
+  std::uint8_t version_ = 0;
+  bool is_announcing_ = false;
+
+  Instant confirmed_at_ = end_of_time;
+  Instant next_confirmed_at_ = end_of_time;  // Of a configuration that no frame has followed yet.
+  Instant last_arrival_ = beginning_of_time;
+  Duration last_delay_{};
+  Duration greatest_delay_{};  // Since `config_` last came,
+  Duration earlier_delay_{};   // and since the time before that.
+};
+
+}  // namespace freezeframe::devices
