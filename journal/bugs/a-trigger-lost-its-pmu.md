@@ -17,3 +17,17 @@
 **Tests.** `test_triggers_and_devices.py`, `Kin.*`.
 
 **Cost.** A trigger that names a device's sensor makes progress only with every group of its classes, as one with a glob does, and the retention waits for that. While those lag by over 0.5 s, its sensors are read twice, and a firing can be a second or two later.
+
+## A namesake was taken for a successor
+
+**How it showed.** Of two PMUs with one name and IDCODE, the first ended. `of("North")` then took the second's values, and a trigger fired falsely.
+
+**Cause.** Kin were inferred from names, stations and IDCODEs, and two patches used timing to tell a namesake from a successor. Afterwards nothing tells them apart.
+
+**Fix.** Only the gateway sees one sensor replace another, so it writes `follows_sensor`, and `with_kin` goes by that tag alone. The inference and `client/stand_ins.cpp` are gone. Two sensors that took turns and then come together get `beside_sensors`, which cuts the link.
+
+**Not taken.** Tagging old successors at the upgrade would be the same guess.
+
+**Tests.** `test_so_it_stays_once_the_first_has_gone`, `test_a_gateway_records_a_succession_only_where_it_can_tell`, `Kin.*`.
+
+**Cost.** A successor that was made before 0.9.0 is not followed until the operator gives it the tag.

@@ -2,7 +2,6 @@
 
 #include "client/conditions.h"
 #include "client/moved_sensors.h"
-#include "client/stand_ins.h"
 #include "directory/origins.h"
 
 namespace freezeframe::reads {
@@ -49,12 +48,7 @@ Result<> EventWalk::read_to(Instant to, const Each& each) {
   for (;;) {
     const Instant end = is_whole ? to : end_of_labels(*reads_.dataset(), position_, to);
     TRY(take_choice(end == to ? last : choose(end), end));
-    if (kin_ != Kin::none && choice_ && !options_.filter.takes_all()) {
-      StandIns stand_ins(reader_, *choice_, options_);
-      TRY(read_part(end, [&](auto events) { return stand_ins.sift(events, each); }));
-    } else {
-      TRY(read_part(end, each));
-    }
+    TRY(read_part(end, each));
     position_ = end;
     if (end == to) return {};
   }

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/finder.hpp>
 #include <boost/algorithm/string/iter_find.hpp>
 #include <charconv>
+#include <functional>
 
 #include "devices/device.h"
 #include "formats/c37/capture.h"
@@ -171,6 +172,88 @@ void SensorChooser::note_turn(const PmuFacts& pmu, bool current, Choice& choice)
   if (returns > 0) choice.spec.tags.push_back({std::string(returns_tag), std::to_string(returns)});
 }
 
+// The other PMUs that its device is sending, and that its name and id do not tell it from.
+std::vector<const PmuFacts*> SensorChooser::namesakes_beside(const PmuFacts& pmu) const {
+  std::vector<const PmuFacts*> namesakes;
+  for (const PmuFacts* other : heard_) {
+    if (other != &pmu && other->device == pmu.device && !is_of_bus(pmu.device) &&
+        has_same_id(pmu.spec, other->spec.tags) &&
+        other->spec.installation.station == pmu.spec.installation.station)
+      namesakes.push_back(other);
+  }
+  return namesakes;
+}
+
+// Those of its device that have its id, and its station or the name that it asks for. A stream's
+// `device` is only the revision of its configuration.
+std::vector<const Sensor*> SensorChooser::former_sensors_of(const PmuFacts& pmu) const {
+  std::vector<const Sensor*> former;
+  const auto add = [&](const Sensor& sensor) {
+    if (!sensor.retired && (is_of_bus(pmu.device) || has_same_id(pmu.spec, sensor.tags)) &&
+        match(pmu, sensor) >= Match::shared)
+      former.push_back(&sensor);
+  };
+  const std::string_view station = pmu.spec.installation.station;
+  for (auto each = by_station_.lower_bound({station, ""});
+       each != by_station_.end() && each->first.first == station; ++each)
+    add(*each->second);
+  for (std::size_t number = 1; former.empty(); ++number) {
+    const Sensor* named = dataset_.find(c37::numbered_name(pmu.spec.name, number));
+    if (named == nullptr) break;
+    add(*named);
+  }
+  return former;
+}
+
+// The sensor whose place a new one takes. Null if there is none, or nothing shows which it is.
+const Sensor* SensorChooser::replaced_by(const PmuFacts& pmu, const Choice& choice) const {
+  std::vector<const Sensor*> former = former_sensors_of(pmu);
+  if (former.empty()) former = choice.moved;
+  const bool is_current = std::ranges::count(heard_, &pmu) > 0;
+  for (const PmuFacts* other : namesakes_beside(pmu)) {
+    const Sensor* its = sensor_of(*other);
+    if (its == nullptr && is_current) return nullptr;  // Either may be the one that has changed.
+    if (its != nullptr && is_current) {
+      const std::vector<SensorId> kin = with_kin(dataset_, {its->id});
+      std::erase_if(former,
+                    [&](const Sensor* each) { return std::ranges::count(kin, each->id) > 0; });
+    }
+  }
+  const auto has_ended = [this](const Sensor* each) { return has_just_ended(*each); };
+  if (std::ranges::any_of(former, has_ended)) std::erase_if(former, std::not_fn(has_ended));
+  if (former.empty()) return nullptr;
+  const Sensor* last =
+      std::ranges::max(former, {}, [](const Sensor* each) { return turn_of(*each); });
+  if (!tag_in(last->tags, c37::twins_tag).empty()) return nullptr;
+  if (former.size() == 1) return last;
+  const std::vector<SensorId> kin = with_kin(dataset_, {last->id});
+  const auto is_kin = [&](const Sensor* each) { return std::ranges::binary_search(kin, each->id); };
+  return std::ranges::all_of(former, is_kin) ? last : nullptr;
+}
+
+// A tag that the settings give is the operator's word.
+void SensorChooser::note_kin(const PmuFacts& pmu, Choice& choice) const {
+  const auto put = [&](std::string_view key, const std::string& value) {
+    if (!value.empty() && tag_in(choice.spec.tags, key).empty())
+      choice.spec.tags.push_back({std::string(key), value});
+  };
+  if (choice.known == nullptr) {
+    if (const Sensor* former = replaced_by(pmu, choice))
+      put(follows_tag, std::to_string(raw(former->id)));
+    return;
+  }
+  put(follows_tag, std::string(tag_in(choice.known->tags, follows_tag)));
+  std::string beside(tag_in(choice.known->tags, beside_tag));
+  const bool is_current = std::ranges::count(heard_, &pmu) > 0;
+  for (const PmuFacts* other : namesakes_beside(pmu)) {
+    const Sensor* its = is_current ? sensor_of(*other) : nullptr;
+    if (its != nullptr && its != choice.known &&
+        std::ranges::binary_search(with_kin(dataset_, {choice.known->id}), its->id))
+      beside += fmt::format("{}{}", beside.empty() ? "" : ",", raw(its->id));
+  }
+  put(beside_tag, beside);
+}
+
 // Empty unless it was last heard from one of this gateway's devices.
 std::string SensorChooser::device_of(const Sensor& sensor) const {
   const std::string_view origin = origin_of(sensor.tags);
@@ -299,10 +382,8 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
   if (choice.known != nullptr) {
     for (const DoubtedSpan& span : doubted_spans(choice.known->tags))
       add_doubt(choice.spec.tags, span);
-    if (const std::string_view former = tag_in(choice.known->tags, follows_tag);
-        !former.empty() && tag_in(choice.spec.tags, follows_tag).empty())
-      choice.spec.tags.push_back({std::string(follows_tag), std::string(former)});
   }
+  note_kin(pmu, choice);
   if (const std::string rival = rival_of(pmu, choice, current); !rival.empty()) {
     choice.refusal = fmt::format(
         "its PMU '{}' has the name, id and channels of one at {}, and is not recorded: {}",
@@ -437,11 +518,7 @@ SensorChooser::Choice SensorChooser::find(const PmuFacts& pmu,
     choice.known = alike.size() == 1 ? alike.front() : nullptr;
     best = choice.known != nullptr ? Match::gateway : Match::nothing;
   }
-  const auto is_of_the_first = [&](const Sensor* each) {
-    return same_source(each->tags, moved.front()->tags);
-  };
-  if (choice.known == nullptr && !moved.empty() && std::ranges::all_of(moved, is_of_the_first))
-    choice.spec.tags.push_back({std::string(follows_tag), std::to_string(raw(moved.front()->id))});
+  if (choice.known == nullptr) choice.moved = std::move(moved);
   if (choice.known != nullptr) choice.spec.name = choice.known->name;
   choice.retired = choice.known == nullptr && (same_retired.has_value() || all_retired);
   choice.taken_over = choice.known != nullptr && !is_own(*choice.known) &&

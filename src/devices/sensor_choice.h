@@ -28,6 +28,8 @@ class SensorChooser {
     // The sensor's gateway, if that is a former name of this one or has heard the same device. It
     // may hear another by now.
     std::string former_name;
+    // If it has none yet: those with its name and id whose device is no longer at their address.
+    std::vector<const Sensor*> moved;
   };
 
   // `gateways` are the names that this one has had. The arguments must outlive it.
@@ -96,6 +98,10 @@ class SensorChooser {
   bool is_shared(const Sensor& sensor) const;
   void note_sharers(Choice& choice) const;
   void note_turn(const PmuFacts& pmu, bool current, Choice& choice) const;
+  void note_kin(const PmuFacts& pmu, Choice& choice) const;
+  std::vector<const PmuFacts*> namesakes_beside(const PmuFacts& pmu) const;
+  std::vector<const Sensor*> former_sensors_of(const PmuFacts& pmu) const;
+  const Sensor* replaced_by(const PmuFacts& pmu, const Choice& choice) const;
   bool has_former_name(const Sensor& sensor) const;
   std::string device_of(const Sensor& sensor) const;
 

@@ -1,11 +1,11 @@
 #include "directory/origins.h"
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <set>
 #include <string>
 #include <tuple>
-#include <unordered_set>
 
 namespace freezeframe::devices {
 namespace {
@@ -17,67 +17,40 @@ std::string_view value_of(const std::vector<Tag>& tags, std::string_view key) {
   return {};
 }
 
-std::string_view stem_of(std::string_view name) { return name.substr(0, name.rfind('~')); }
-
-// Sensors that have ever had one in common are kin: a device, its gateway, and a PMU in it.
-using KinMark = std::tuple<std::string_view, std::string_view, std::string_view, std::string_view>;
-
-void add_marks(std::string_view name, const std::vector<Tag>& tags, const Installation& site,
-               std::vector<KinMark>& marks) {
-  const std::string_view origin = origin_of(tags);
-  if (origin.empty()) return;
-  const std::string_view gateway = value_of(tags, gateway_tag);
-  // A stream's `station` is its own name, which tells it from its simulation. Its `device` is only
-  // the revision of its configuration.
-  if (is_of_bus(origin)) {
-    marks.emplace_back(origin, gateway, "", site.station);
-  } else {
-    marks.emplace_back(origin, gateway, site.device, site.station);
-    marks.emplace_back(origin, gateway, site.device, stem_of(name));
+std::vector<SensorId> ids_in(std::string_view list) {
+  std::vector<SensorId> ids;
+  for (const char* next = list.begin(); next != list.end();) {
+    std::uint32_t id = 0;
+    const auto [end, error] = std::from_chars(next, list.end(), id);
+    if (error != std::errc() || (end != list.end() && *end != ',')) return {};
+    ids.push_back(SensorId{id});
+    next = end == list.end() ? end : end + 1;
   }
+  return ids;
 }
 
-// Only those with the station or the name of one of `sensors` are looked at more closely.
-std::map<SensorId, std::vector<KinMark>> marks_near(const Dataset& dataset,
-                                                    const std::vector<SensorId>& sensors) {
-  std::unordered_set<std::string_view> words;
-  for (const SensorId id : sensors) {
-    const Sensor& sensor = *dataset.find(id);
-    if (!origin_of(sensor.tags).empty())
-      words.insert({sensor.installation.station, stem_of(sensor.name)});
-  }
-  std::map<SensorId, std::vector<KinMark>> marks;
-  if (words.empty()) return marks;
-  std::vector<const Sensor*> near;
+// An import copies tags into another dataset, where the id may be that of any sensor.
+const Sensor* followed_by(const Sensor& sensor, const Dataset& dataset) {
+  const std::vector<SensorId> ids = ids_in(value_of(sensor.tags, follows_tag));
+  const Sensor* earlier = ids.size() == 1 && ids[0] < sensor.id ? dataset.find(ids[0]) : nullptr;
+  if (earlier == nullptr || origin_of(sensor.tags).empty() || origin_of(earlier->tags).empty())
+    return nullptr;
+  const auto& [one, other] = std::tie(sensor.installation, earlier->installation);
+  return one.station == other.station || one.device == other.device ? earlier : nullptr;
+}
+
+// Each is there in both directions.
+std::multimap<SensorId, SensorId> links_in(const Dataset& dataset) {
+  std::map<SensorId, SensorId> followed;
+  std::vector<SensorId> following_none;
   for (const Sensor& sensor : dataset.sensors) {
-    if (words.contains(sensor.installation.station) || words.contains(stem_of(sensor.name)))
-      near.push_back(&sensor);
+    if (const Sensor* earlier = followed_by(sensor, dataset)) followed[sensor.id] = earlier->id;
+    for (const SensorId other : ids_in(value_of(sensor.tags, beside_tag)))
+      following_none.push_back(std::max(sensor.id, other));
   }
-  if (std::ranges::includes(sensors, near, {}, {}, &Sensor::id)) return marks;
-  for (const Sensor* sensor : near)
-    add_marks(sensor->name, sensor->tags, sensor->installation, marks[sensor->id]);
-  for (const LabelChange& change : dataset.label_changes) {
-    if (const auto own = marks.find(change.sensor); own != marks.end())
-      add_marks(change.before.name, change.before.tags, change.before.installation, own->second);
-  }
-  return marks;
-}
-
-// Enough of them to connect all that are kin.
-std::multimap<SensorId, SensorId> links_near(const Dataset& dataset,
-                                             const std::vector<SensorId>& sensors) {
+  for (const SensorId id : following_none) followed.erase(id);
   std::multimap<SensorId, SensorId> links;
-  const auto link = [&](SensorId one, SensorId other) {
-    if (one != other) links.insert({{one, other}, {other, one}});
-  };
-  std::map<KinMark, SensorId> first_with;
-  std::map<std::string, SensorId, std::less<>> by_number;
-  for (const auto& [id, marks] : marks_near(dataset, sensors)) {
-    for (const KinMark& mark : marks) link(id, first_with.try_emplace(mark, id).first->second);
-    const auto followed = by_number.find(value_of(dataset.find(id)->tags, follows_tag));
-    if (followed != by_number.end()) link(id, followed->second);
-    by_number.emplace(std::to_string(raw(id)), id);
-  }
+  for (const auto& [later, earlier] : followed) links.insert({{later, earlier}, {earlier, later}});
   return links;
 }
 
@@ -109,8 +82,8 @@ bool may_get_kin(const Dataset& dataset, const std::vector<SensorId>& sensors) {
 }
 
 std::vector<SensorId> with_kin(const Dataset& dataset, std::vector<SensorId> sensors) {
-  if (sensors.size() == dataset.sensors.size()) return sensors;
-  const std::multimap<SensorId, SensorId> links = links_near(dataset, sensors);
+  if (sensors.size() == dataset.sensors.size() || !may_get_kin(dataset, sensors)) return sensors;
+  const std::multimap<SensorId, SensorId> links = links_in(dataset);
   if (links.empty()) return sensors;
   std::set<SensorId> reached(sensors.begin(), sensors.end());
   for (std::vector<SensorId> open = sensors; !open.empty();) {

@@ -16,8 +16,13 @@ constexpr std::string_view spare_origin_tag = "heard_from";
 
 constexpr std::string_view gateway_tag = "gateway";
 
-// The id of the sensor that its PMU had, before it changed its address and its channels at once.
+// The id of the sensor that its PMU or stream had before. A gateway records that as it replaces
+// one, since names and IDCODEs repeat, and nothing shows it later.
 constexpr std::string_view follows_tag = "follows_sensor";
+
+// The ids, with commas between, of sensors that were taken for the same PMU until a device sent
+// both at once. The later of two such sensors follows none after all.
+constexpr std::string_view beside_tag = "beside_sensors";
 
 // Whether that label is of a tap, or of a stream that one hears.
 bool is_of_bus(std::string_view label);
@@ -28,13 +33,14 @@ std::string_view origin_of(const std::vector<Tag>& tags);
 // Whether both sets of tags name the same device and the same gateway.
 bool same_source(const std::vector<Tag>& one, const std::vector<Tag>& other);
 
-// Whether its gateway took it for the same PMU, at a new address.
+// Whether its gateway took it for the same PMU.
 bool follows(const Sensor& sensor, const Sensor& earlier);
 
 // Whether a sensor that is not registered yet could be kin to one of these.
 bool may_get_kin(const Dataset& dataset, const std::vector<SensorId>& sensors);
 
-// These sensors, and the others of their PMUs or streams that are not retired. Both are sorted.
+// These sensors, and their kin that are not retired: those that follow them, or that they follow,
+// at any remove. Both are sorted.
 std::vector<SensorId> with_kin(const Dataset& dataset, std::vector<SensorId> sensors);
 
 }  // namespace freezeframe::devices

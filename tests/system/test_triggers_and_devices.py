@@ -3,12 +3,11 @@
 import struct
 
 import pytest
-from gateways import MakeDevice, listing
+from gateways import MakeDevice, listing, sensors
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead
 from pmu import Device, Layout, frame
-from scripted_pmu import Pmu, Scripted, config
+from scripted_pmu import Pmu, Scripted, config, data
 from site_gateway import Gateway
 from test_retired_devices import await_records
 from triggering import add, await_firings, listed, pulse
@@ -107,7 +106,6 @@ def test_a_pmu_of_the_same_name_beside_it_is_another(trio: Cluster, where: str,
     assert fired(trio) == {sensor}
 
 
-@known_bug("of() takes a namesake's value once its own PMU has ended", fails_at="== [last]")
 def test_so_it_stays_once_the_first_has_gone(trio: Cluster) -> None:
     millihertz = [0, 1000]
     trio("dataset", "set", "live", "--lateness", "2s")
@@ -123,3 +121,38 @@ def test_so_it_stays_once_the_first_has_gone(trio: Cluster) -> None:
         last = write(trio, *(record("meter", value) for value in (0, 1, 0, 9)))[-1]["stamp"]
         eventually(lambda: fired(trio))
     assert [each["stamp"] for each in listed(trio)["firings"]] == [last]
+
+
+def sending(names: list[bytes]) -> Scripted:
+    """A PMU for each channel's name, all of one name and IDCODE."""
+    def describe() -> bytes:
+        body = config(*(Pmu() for _ in names))[14:-2]
+        for name in names:
+            body = body.replace(b"VA", name, 1)
+        return frame(3, body)
+
+    return Scripted(lambda number, _: data(number, *[(0, 1)] * len(names)), describe)
+
+
+@pytest.mark.parametrize("configs, tags", [
+    (["V1", "V2", "V1", "V3"], [{}, {"follows_sensor": "0"}, {"follows_sensor": "0"}]),
+    (["V1 V2", "V1 V3"], [{}, {}, {"follows_sensor": "1"}]),
+    (["V1 V2", "V3"], [{}, {}, {}]),
+    (["V1", "V2 V3"], [{}, {}, {}]),
+    (["V1", "V2", "V1 V2"], [{"beside_sensors": "1"}, {"follows_sensor": "0"}])])
+def test_a_gateway_records_a_succession_only_where_it_can_tell(
+        trio: Cluster, configs: list[str], tags: list[dict[str, str]]) -> None:
+    def kinship() -> list[dict[str, str]]:
+        return [{key: value for key, value in each["tags"].items() if "_sensor" in key}
+                for each in sensors(trio).values()]
+
+    names: list[bytes] = []
+    with sending(names) as device:
+        for each in configs:
+            names[:] = each.encode().split()
+            gateway = Gateway(trio, listing(device))
+            eventually(lambda: gateway.log().count("sensor_admitted") == len(names))
+            if each is configs[-1]:
+                eventually(lambda: len(kinship()) == len(tags) and kinship()[0] == tags[0])
+            gateway.stop()
+    assert kinship()[1:] in (tags[1:], [{**tags[1], "beside_sensors": "0"}])

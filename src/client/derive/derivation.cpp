@@ -261,10 +261,10 @@ Result<> Deriver::follow_references(const Record& record) {
     if (source && source != reference.sensor && (record.flags & flag::bad_data) != 0 &&
         !is_partly_bad(record.flags))
       continue;
-    // While the named sensor reports, any other is a PMU of the same name beside it.
-    const Reference& named = derivation_->references[reference.place];
-    if (i != reference.place && source == named.sensor && named.stale_after &&
-        record.stamp.instant < referred_[reference.place].stale_at + *named.stale_after)
+    // A gateway says that two sensors are different PMUs only after their first frame together.
+    const Referred& last = referred_[reference.place];
+    if (i != reference.place && source == derivation_->references[reference.place].sensor &&
+        last.stale_at - last.period == record.stamp.instant)
       continue;
     referred_[reference.place] = {
         reference_machines_[i].output(0),

@@ -30,35 +30,39 @@ struct Kin : testing::Test, CatalogRig {
   }
 };
 
-TEST_F(Kin, AreOfOnePmuAtOneAddressAndGateway) {
+TEST_F(Kin, AreOnlyThoseThatAGatewayHasSaidToFollow) {
   add("North", "tcp://a:1");
-  add("North~2", "tcp://b:1");
-  add("North~3", "tcp://a:1", "North", "7", "east");
-  add("North~4", "tcp://a:1", "North", "8");
-  add("South", "tcp://a:1", "South");
-  add("North~5", "tcp://a:1");
-  add("North~6", "tcp://a:1", "Nord");
-  EXPECT_THAT(kin_of("North"), testing::ElementsAre("North", "North~5", "North~6"));
-  EXPECT_EQ(kin_of("North~5"), kin_of("North"));
+  add("North~2", "tcp://a:1");
+  add("North~3", "tcp://a:1", "Nord", "7", "west", {{"follows_sensor", "0"}});
+  add("North~4", "tcp://a:1", "North", "7", "west", {{"follows_sensor", "0"}});
+  EXPECT_THAT(kin_of("North"), testing::ElementsAre("North", "North~3", "North~4"));
+  EXPECT_EQ(kin_of("North~4"), kin_of("North"));
+  EXPECT_THAT(kin_of("North~2"), testing::ElementsAre("North~2"));
 }
 
 TEST_F(Kin, GoOnAtANewAddressAndPastOneThatIsRetired) {
   add("North", "tcp://a:1");
   add("North~2", "tcp://b:1", "North", "7", "west", {{"follows_sensor", "0"}});
-  add("North~3", "tcp://b:1");
+  add("North~3", "tcp://b:1", "North", "7", "west", {{"follows_sensor", "1"}});
   ASSERT_TRUE(change(RetireSensors{"live", {SensorId{1}}, true}));
   EXPECT_THAT(kin_of("North"), testing::ElementsAre("North", "North~3"));
 }
 
-TEST_F(Kin, OfAStreamMayHaveAnyRevisionButAreNotSimulated) {
-  add("MU01", "sv://eth0/MU01", "MU01", "confRev 1");
-  add("MU01~2", "sv://eth0/MU01", "MU01", "confRev 2");
-  add("MU01~sim", "sv://eth0/MU01", "MU01~sim", "confRev 1");
-  add("meter", "a meter", "MU01");
-  add("meter~2", "a meter", "MU01");
-  EXPECT_THAT(kin_of("MU01"), testing::ElementsAre("MU01", "MU01~2"));
-  EXPECT_THAT(kin_of("MU01~sim"), testing::ElementsAre("MU01~sim"));
-  EXPECT_THAT(kin_of("meter"), testing::ElementsAre("meter"));
+TEST_F(Kin, AreNoneOnceTheyHaveBeenSentTogether) {
+  add("North", "tcp://a:1", "North", "7", "west", {{"beside_sensors", "9,1"}});
+  add("North~2", "tcp://a:1", "North", "7", "west", {{"follows_sensor", "0"}});
+  add("North~3", "tcp://a:1", "North", "7", "west", {{"follows_sensor", "1"}});
+  EXPECT_THAT(kin_of("North"), testing::ElementsAre("North"));
+  EXPECT_THAT(kin_of("North~2"), testing::ElementsAre("North~2", "North~3"));
+}
+
+TEST_F(Kin, AreNotMadeByATagThatMakesNoSense) {
+  add("North", "tcp://a:1");
+  add("South", "tcp://a:1", "South", "8", "west", {{"follows_sensor", "0"}});
+  add("meter", "a meter", "North", "7", "west", {{"follows_sensor", "0"}});
+  for (const std::string id : {"0x", "-0", "0,1", "99", "99999999999"})
+    add("North~" + std::to_string(live().sensors.size()), "tcp://a:1", "North", "7", "west", {{"follows_sensor", id}});
+  EXPECT_THAT(kin_of("North"), testing::ElementsAre("North"));
 }
 
 }  // namespace
