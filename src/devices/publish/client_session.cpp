@@ -174,7 +174,8 @@ Result<> ClientSession::send_next() {
   }
   if (!std::exchange(has_looked_around_, true)) look_around(report->time);
   Bytes frame;
-  TRY(selection_.frames.append_report(frame, *report, exact, *labels_, wall_now()));
+  TRY(selection_.frames.append_report(frame, *report, exact, *labels_, *reader_.dataset(),
+                                      wall_now()));
   unacknowledged_.emplace_back(bytes_sent_ + frame.size(), report->time);
   TRY(send(frame));
   sent_through_ = report->time;

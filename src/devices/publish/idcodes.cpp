@@ -48,6 +48,7 @@ std::vector<PmuIdentity> lasting_identities(const Dataset& dataset) {
   const Dataset registered = dataset.as_of(Instant::min());
   std::vector<PmuIdentity> identities;
   std::vector<bool> taken(UINT16_MAX + 1);
+  std::vector<bool> owned(UINT16_MAX + 1);  // By a sensor that was registered with it.
   // Devices are numbered from 1, so counting down leaves a later one its own.
   std::uint16_t spare = idcode_max;
   Changes changes;
@@ -72,6 +73,8 @@ std::vector<PmuIdentity> lasting_identities(const Dataset& dataset) {
       continue;
     }
     std::optional<std::uint16_t> idcode = tagged_idcode(sensor);
+    const auto displaced_from = idcode && taken[*idcode] && !owned[*idcode] ? idcode : std::nullopt;
+    if (idcode) owned[*idcode] = true;
     if (!idcode || taken[*idcode]) {
       while (spare > 0 && taken[spare]) --spare;
       idcode = spare > 0 ? std::optional(spare) : std::nullopt;
@@ -79,15 +82,32 @@ std::vector<PmuIdentity> lasting_identities(const Dataset& dataset) {
     if (idcode) taken[*idcode] = true;
     // A move may come to light at any time, so it frees no IDCODE.
     identities.push_back(moved != nullptr ? identities[raw(moved->id)]
-                                          : PmuIdentity{idcode, sensor.id});
+                                          : PmuIdentity{idcode, sensor.id, displaced_from});
   }
   // A tag that was changed since is the operator's word.
   for (const Sensor& sensor : dataset.sensors) {
     const std::optional<std::uint16_t> now = tagged_idcode(sensor);
     if (now && now != tagged_idcode(*registered.find(sensor.id)))
-      identities[raw(sensor.id)].idcode = now;
+      identities[raw(sensor.id)] = {now, identities[raw(sensor.id)].first};
   }
   return identities;
+}
+
+std::vector<std::optional<std::uint16_t>> idcodes_among(std::span<const PmuIdentity> selected) {
+  std::vector<bool> taken(UINT16_MAX + 1);
+  for (const PmuIdentity& each : selected) {
+    if (each.idcode) taken[*each.idcode] = true;
+  }
+  std::vector<std::optional<std::uint16_t>> idcodes;
+  std::uint16_t spare = idcode_max;
+  for (const PmuIdentity& each : selected) {
+    std::optional<std::uint16_t>& idcode = idcodes.emplace_back(each.idcode);
+    if (each.displaced_from && !taken[*each.displaced_from]) idcode = each.displaced_from;
+    while (spare > 0 && taken[spare]) --spare;
+    if (!idcode && spare > 0) idcode = spare;
+    if (idcode) taken[*idcode] = true;
+  }
+  return idcodes;
 }
 
 }  // namespace freezeframe::devices

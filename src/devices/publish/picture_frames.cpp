@@ -8,6 +8,7 @@
 #include "devices/publish/timing.h"
 #include "devices/sensor_choice.h"
 #include "formats/c37/data.h"
+#include "frontend/doubt_tag.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
@@ -245,7 +246,7 @@ void PictureFrames::note_frequencies(const Records& records) {
 }
 
 Result<> PictureFrames::append_report(Bytes& to, const TimedPicture& report, const Exact& exact,
-                                      const Dataset& labels, Instant now) {
+                                      const Dataset& labels, const Dataset& latest, Instant now) {
   if (const Duration since = report.time.time_since_epoch();
       since < 0s || since >= std::chrono::seconds(UINT32_MAX)) {
     return fail(ErrorCode::usage, "C37.118 has no time such as {}: its times run from 1970 to 2106",
@@ -255,8 +256,8 @@ Result<> PictureFrames::append_report(Bytes& to, const TimedPicture& report, con
   Bytes body(config_.data_size());
   std::uint8_t* part = body.data();
   for (Station& station : stations_) {
-    const std::size_t latest = station.latest_in(*report.picture.records);
-    PmuMapping& mapping = station.sources[latest].mapping;
+    const std::size_t source = station.latest_in(*report.picture.records);
+    PmuMapping& mapping = station.sources[source].mapping;
     const PmuMapping& announced = station.sources[station.current].mapping;
     const bool is_exact = std::ranges::binary_search(exact.sensors, mapping.sensor());
     const Instant at = is_exact ? report.time : report.picture.at;
@@ -267,9 +268,13 @@ Result<> PictureFrames::append_report(Bytes& to, const TimedPicture& report, con
     std::uint8_t* values = part + sizeof(std::uint16_t);
     std::uint16_t stat =
         !present ? announced.put_filler(values)
-        : latest == station.current
+        : source == station.current
             ? mapping.put_record(values, records[*row], report.time)
             : mapping.in_layout_of(announced).put_record(values, records[*row], report.time);
+    if (const Sensor* sensor = present ? latest.find(mapping.sensor()) : nullptr;
+        sensor != nullptr &&
+        doubts_all_of(sensor->tags, {records.stamp[*row], records.stamp[*row]}))
+      stat |= c37::stat::unverified;
     // Of every PMU, since the place of each in the frame may change.
     if (announced_ > 0) stat |= c37::stat::config_changing;
     c37::store_big(part, stat);

@@ -19,7 +19,8 @@ struct Station {
 
   PmuIdentity identity;
   std::string name;
-  std::vector<Source> sources;  // Oldest first.
+  std::optional<std::uint16_t> idcode;  // That it is sent under. Empty if none is left.
+  std::vector<Source> sources;          // Oldest first.
   std::size_t current = 0;
 
   // The source with the latest record. That is the current one, unless another's is later.
@@ -64,8 +65,9 @@ class PictureFrames {
 
   // The report's data frame. If that is the first under a new configuration, the configuration goes
   // before it, in the kind that was last asked for. `labels` are those of the report's instant.
+  // `latest` has the doubts, which arise later.
   Result<> append_report(Bytes& to, const TimedPicture& report, const Exact& exact,
-                         const Dataset& labels, Instant now);
+                         const Dataset& labels, const Dataset& latest, Instant now);
 
  private:
   Result<> describe();

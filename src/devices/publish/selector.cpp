@@ -31,7 +31,7 @@ void describe(Station& station, std::size_t nth, const c37::Pmu& former, const D
   Station::Source& source = station.sources[nth];
   c37::Pmu& pmu = source.described = source.mapping.pmu();
   pmu.station = station.name;
-  pmu.id = station.identity.idcode.value();
+  pmu.id = station.idcode.value();
   pmu.nominal_hertz =
       stated_nominal(*dataset.find(source.mapping.sensor())).value_or(former.nominal_hertz);
   pmu.change_count = former.change_count;
@@ -48,7 +48,7 @@ void describe_successors(Station& station, const Dataset& dataset) {
 // `holders` counts the selected PMUs that have its IDCODE.
 Result<> check_identity(const Station& station, std::size_t holders, const Dataset& dataset,
                         const Records& latest) {
-  if (!station.identity.idcode) {
+  if (!station.idcode) {
     return fail(ErrorCode::usage, "no IDCODE is left for '{0}': give --idcode '{0}=NUMBER'",
                 station.name);
   }
@@ -56,7 +56,7 @@ Result<> check_identity(const Station& station, std::size_t holders, const Datas
     return fail(ErrorCode::usage,
                 "'{0}' and another sensor have been given IDCODE {1}: give --idcode '{0}=NUMBER', "
                 "or select only one",
-                station.name, *station.identity.idcode);
+                station.name, *station.idcode);
   }
   // A concentrator may have two PMUs that differ only in their channels.
   std::map<Instant, SensorId> by_stamp;
@@ -86,9 +86,9 @@ Result<> check_needs_no_nominal(const Station& station, std::size_t grids,
 std::vector<std::string> shortfalls_of(const Station& station, const Dataset& dataset) {
   std::vector<std::string> shortfalls = station.sources[station.current].mapping.shortfalls();
   const std::optional<std::uint16_t> own = tagged_idcode(sensor_of(station, dataset));
-  if (own && own != station.identity.idcode) {
+  if (own && own != station.idcode) {
     shortfalls.push_back(fmt::format("it is sent under IDCODE {}, and not its own {}",
-                                     station.identity.idcode.value(), *own));
+                                     station.idcode.value(), *own));
   }
   return shortfalls;
 }
@@ -108,7 +108,7 @@ std::vector<PmuIdentity> Selector::identities_in(const Dataset& dataset) const {
   for (const auto& [named, idcode] : publication_.idcodes) {
     const SensorId first = identities.at(raw(named)).first;
     for (PmuIdentity& each : std::span(identities).subspan(raw(named))) {
-      if (each.first == first) each.idcode = idcode;
+      if (each.first == first) each = {idcode, first};
     }
   }
   return identities;
@@ -174,15 +174,26 @@ Result<std::vector<Station>> Selector::match_stations(const CatalogView& all) co
   const Dataset named =
       publication_.from && !options.current_names ? present.as_of(*publication_.from) : present;
   const std::vector<PmuIdentity> identities = identities_in(present);
+  // Retired ones count, so that a retirement gives no other PMU a new IDCODE.
+  std::vector<PmuIdentity> selected;
+  std::map<std::pair<SensorId, std::optional<std::uint16_t>>, std::size_t> places;
   std::vector<Station> stations;
-  std::set<std::pair<SensorId, std::optional<std::uint16_t>>> seen;
+  std::vector<std::size_t> station_places;
+  std::set<std::size_t> seen;
   for (const SensorId id : named.select(options.filter)) {
     const Sensor& sensor = *named.find(id);
     const PmuIdentity& identity = identities[raw(id)];
-    if (sensor.retired || !std::ranges::binary_search(all.sensors, id)) continue;
-    if (seen.emplace(identity.first, identity.idcode).second)
-      stations.push_back({identity, sensor.name});
+    const auto [place, is_new] =
+        places.try_emplace({identity.first, identity.idcode}, selected.size());
+    if (is_new) selected.push_back(identity);
+    if (sensor.retired || !std::ranges::binary_search(all.sensors, id) ||
+        !seen.insert(place->second).second)
+      continue;
+    stations.push_back({identity, sensor.name});
+    station_places.push_back(place->second);
   }
+  const std::vector<std::optional<std::uint16_t>> idcodes = idcodes_among(selected);
+  for (std::size_t i = 0; i < stations.size(); ++i) stations[i].idcode = idcodes[station_places[i]];
   if (stations.empty())
     return fail(ErrorCode::not_found, "no sensor of '{}' matches", present.name);
   add_sources(stations, present);
@@ -217,7 +228,7 @@ Result<Selection> Selector::select_now(std::optional<Instant> from) {
     choose_source(station, from, latest);
     if (const auto hertz = nominals.emplace_back(nominal_of(station, dataset, latest)))
       grids.insert(*hertz);
-    ++holders[station.identity.idcode];
+    ++holders[station.idcode];
   }
 
   Selection selection{.sensors_seen = dataset.sensors.size()};
@@ -225,7 +236,7 @@ Result<Selection> Selector::select_now(std::optional<Instant> from) {
   std::vector<Station> kept;
   for (std::size_t index = 0; index < stations.size(); ++index) {
     Station& station = stations[index];
-    Result<> settled = check_identity(station, holders[station.identity.idcode], dataset, latest);
+    Result<> settled = check_identity(station, holders[station.idcode], dataset, latest);
     if (settled && !nominals[index]) settled = check_needs_no_nominal(station, grids.size(), read);
     if (!settled) {
       selection.left_out.push_back(settled.error());

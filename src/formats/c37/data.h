@@ -13,7 +13,8 @@ namespace freezeframe::formats::c37 {
 // Bits of a PMU's STAT word.
 namespace stat {
 constexpr std::uint16_t data_error = 0xC000;
-constexpr std::uint16_t absent = 0x8000;  // A concentrator has put in filler.
+constexpr std::uint16_t unverified = 0x4000;  // An error, with no word on the values.
+constexpr std::uint16_t absent = 0x8000;      // A concentrator has put in filler.
 constexpr std::uint16_t sync_lost = 1U << 13;
 constexpr std::uint16_t sorted_by_arrival = 1U << 12;
 constexpr std::uint16_t trigger = 1U << 11;
