@@ -151,8 +151,8 @@ void print_text(const Device& device) {
   for (const auto& pmu : device.config->pmus) {
     const SensorSpec sensor = sensor_of(pmu, *device.config);
     for (const Channel& channel : sensor.channels) {
-      table.add({printable(sensor.name), printable(channel.name),
-                 std::string(name_of(channel.field.type)), channel.unit});
+      table.add(
+          {sensor.name, channel.name, std::string(name_of(channel.field.type)), channel.unit});
     }
   }
   const Measurement& measured = device.measurement;

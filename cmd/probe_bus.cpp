@@ -79,7 +79,7 @@ void print_text(const Bus& bus, const std::string& settings) {
     const iec61850::Stream& stream = heard->stream;
     const iec61850::Identity& identity = stream.identity;
     const double rate = stream.sensor.timing.rate;
-    table.add({printable(stream.name()), std::string(name_of(identity.protocol)),
+    table.add({stream.name(), std::string(name_of(identity.protocol)),
                iec61850::format_mac(identity.sender), fmt::format("0x{:04x}", identity.app_id),
                std::to_string(identity.revision), rate > 0 ? fmt::format("{}/s", rate) : "-",
                std::to_string(stream.sensor.channels.size()), std::to_string(stream.frames),
