@@ -191,9 +191,18 @@ void Reading::print_start_notice(Instant from) {
 }
 
 void Reading::print_notices(Instant from, Instant to, std::span<const std::string> conditions) {
-  print_start_notice(from);
-  print_notice(find_gap_notice(*reader_, from, to, sources_of(*reader_, to, options_, conditions)));
-  print_late_notice(std::array{from, to}, conditions);
+  print_all(find_notices(*reader_, from, to, options_, conditions, Caller::command), to);
+}
+
+void Reading::print_notices(const Picture& picture) {
+  print_all(find_notices(*reader_, picture, options_, Caller::command), picture.at);
+}
+
+void Reading::print_all(const std::vector<Notice>& notices, Instant end) const {
+  print_later_names(end);
+  for (const Notice& notice : notices) fmt::print(stderr, "{}\n", notice.text);
+  if (options_.revision)
+    fmt::print(stderr, "with late records, at revision {}\n", format_instant(*options_.revision));
 }
 
 AnswerOutput Reading::output() { return {*reader_, options_, notation(), arrow(), is_long_, emit}; }

@@ -4,6 +4,7 @@
 #include "command.h"
 #include "frontend/answer_output.h"
 #include "frontend/gap_notice.h"
+#include "frontend/notices.h"
 #include "web/read_arguments.h"
 
 namespace freezeframe {
@@ -47,8 +48,9 @@ class Reading {
   // Likewise, that a first record is stamped at a span's start, and so is left out.
   void print_start_notice(Instant from);
 
-  // Those two for a span, and between them the gaps in it.
+  // Likewise, all that there is to say of a span or a picture.
   void print_notices(Instant from, Instant to, std::span<const std::string> conditions = {});
+  void print_notices(const Picture& picture);
 
   // To standard output, in any format but `raw`.
   AnswerOutput output();
@@ -56,6 +58,7 @@ class Reading {
  private:
   // Of those that were passed over, because a sensor has taken them only since.
   void print_later_names(Instant at) const;
+  void print_all(const std::vector<Notice>& notices, Instant end) const;
 
   Result<std::unique_ptr<Reader>> connect() const;
   void explain_local_time(const std::vector<std::string>& texts) const;

@@ -1,3 +1,4 @@
+#include "frontend/notices.h"
 #include "frontend/report_stream.h"
 #include "reader/timing.h"
 #include "reading.h"
@@ -13,11 +14,16 @@ namespace {
 // replay, or a picture that is slow to print, must not hold up batches.
 class LivePrinter {
  public:
-  explicit LivePrinter(PictureSeries& series) : series_(series) { priority_.set_needed(false); }
+  LivePrinter(PictureSeries& series, const Reader& reader) : series_(series), reader_(reader) {
+    priority_.set_needed(false);
+  }
 
   Result<> show(const Picture& picture) {
     const Uptime began = steady_now();
     TRY(emit(TRY(series_.print(picture))));
+    if (const std::string news = doubts_.news_in(*picture.records, reader_.dataset());
+        !news.empty())
+      fmt::print(stderr, "{}\n", news);
     const Uptime ended = steady_now();
     usual_time_ += (ended - began - usual_time_) / pictures_averaged;
     priority_.set_needed(usual_time_ < quick_print &&
@@ -31,6 +37,8 @@ class LivePrinter {
   static constexpr int pictures_averaged = 8;
 
   PictureSeries& series_;
+  const Reader& reader_;
+  DoubtsInSeries doubts_;
   runtime::LivePriority priority_;
   Duration usual_time_{};
 };
@@ -94,7 +102,7 @@ struct Watch {
     const std::vector<Instant> from = TRY(reading->open());
     PictureSeries series(reading->reader(), reading->options(),
                          reading->raw() ? std::nullopt : std::optional(reading->notation()));
-    LivePrinter printer(series);
+    LivePrinter printer(series, reading->reader());
     if (!rate) return show_periods(printer);
     return show_reports(printer, from.empty() ? std::nullopt : std::optional(from.front()));
   }

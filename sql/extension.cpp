@@ -83,8 +83,9 @@ Result<> start_scan(duckdb_init_info info) {
   }
   // As many as DuckDB has. If the caller's own thread gets no share, it spins until the end.
   duckdb_init_set_max_threads(info, UINT16_MAX);
-  duckdb_init_set_init_data(info, new Execution{RunningScan(std::move(scan)), std::move(places)},
-                            destroy<Execution>);
+  duckdb_init_set_init_data(
+      info, new Execution{RunningScan(std::move(scan), read.notices), std::move(places)},
+      destroy<Execution>);
   return {};
 }
 
@@ -148,13 +149,26 @@ bool add_functions(duckdb_connection connection) {
                   "counts", "current_names", "with_late", "revision", "wait", "replica", "tz"});
     return names;
   };
+  const auto of_a_listing = [](std::vector<const char*> names) {
+    names.insert(names.end(), {"cluster", "dataset", "sensors", "tag", "class", "channels",
+                               "current_names", "wait", "replica", "tz"});
+    return names;
+  };
+  const auto of_an_answer = [&](std::vector<const char*> names) {
+    names.push_back("warn");
+    return of_a_read(std::move(names));
+  };
   const auto session = std::make_shared<Session>();
   const std::vector<Function> functions{
       {"freezeframe_connect", 1, nullptr, {}, session},
-      {"freezeframe_at", 1, read_at, of_a_read({"long"}), session},
-      {"freezeframe_range", 2, read_range, of_a_read({"long", "every"}), session},
-      {"freezeframe_summary", 2, read_summary, of_a_read({"points", "every"}), session},
-      {"freezeframe_events", 2, read_events, of_a_read({"where", "condition"}), session},
+      {"freezeframe_at", 1, read_at, of_an_answer({"long"}), session},
+      {"freezeframe_range", 2, read_range, of_an_answer({"long", "every"}), session},
+      {"freezeframe_summary", 2, read_summary, of_an_answer({"points", "every"}), session},
+      {"freezeframe_events", 2, read_events, of_an_answer({"where", "condition"}), session},
+      {"freezeframe_gaps", 2, read_gaps, of_a_listing({"with_late", "revision"}), session},
+      {"freezeframe_late", 2, read_late, of_a_listing({"long", "every_reason", "alias", "counts"}),
+       session},
+      {"freezeframe_notices", 2, read_notices, of_a_read({}), session},
       {"freezeframe_sensors",
        0,
        read_sensors,

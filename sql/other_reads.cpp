@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "freezeframe/grid.h"
+#include "frontend/rollup_notice.h"
 #include "table_read.h"
 #include "tables/answer_tables.h"
 #include "text/channel_columns.h"
@@ -46,19 +47,30 @@ Result<TableRead> read_summary(Use use) {
   const std::optional<Duration> step = TRY(parse_step(use.named.take("every")));
   const std::optional<unsigned> points = TRY(use.named.take_number("points"));
   if (step && points) return fail(ErrorCode::usage, "give either `points` or `every`");
-  return table_of(tables::summary_columns(), [=](const auto& add) {
+  TableRead table = table_of(tables::summary_columns(), [=](const auto& add) {
     const auto [from, to] = std::pair(use.instants[0], use.instants[1]);
     return step ? summary_every(*use.reader, from, to, *step, use.options, add)
                 : use.reader->summary(from, to, points.value_or(1), use.options, add);
   });
+  table.notices = [use] {
+    std::vector<Notice> notices = notices_of_span(use);
+    const RollupNotice old =
+        find_rollup_notice(*use.reader, use.instants[0], use.instants[1], use.options);
+    if (std::string text = old.text(); !text.empty())
+      notices.push_back({"rollups", std::move(text)});
+    return notices;
+  };
+  return table;
 }
 
 Result<TableRead> read_events(Use use) {
   std::vector<std::string> conditions = use.named.take_all("where");
   std::ranges::move(use.named.take_all("condition"), std::back_inserter(conditions));
-  return table_of(tables::event_columns(), [=](const auto& add) {
+  TableRead table = table_of(tables::event_columns(), [=](const auto& add) {
     return use.reader->events(use.instants[0], use.instants[1], conditions, use.options, add);
   });
+  table.notices = [=] { return notices_of_span(use, conditions); };
+  return table;
 }
 
 Result<TableRead> read_sensors(Use use) {

@@ -152,7 +152,13 @@ Result<TableRead> read_at(Use use) {
     TRY(table.stream({.records = *picture.records, .at = picture.at}, rows, give));
     return give(rows);
   };
-  return read_records(std::move(use), RecordKind::picture, read);
+  TableRead table = TRY(read_records(use, RecordKind::picture, read));
+  table.notices = [use] {
+    const Result<Picture> picture = use.reader->at(use.instants[0], use.options);
+    if (picture) return find_notices(*use.reader, *picture, use.options, Caller::library);
+    return std::vector{Notice{"gaps", "it was not checked: " + picture.error().message}};
+  };
+  return table;
 }
 
 Result<TableRead> read_range(Use use) {
@@ -169,7 +175,9 @@ Result<TableRead> read_range(Use use) {
                        }));
     return give(rows);
   };
-  return read_records(std::move(use), step ? RecordKind::pictures : RecordKind::range, read);
+  TableRead table = TRY(read_records(use, step ? RecordKind::pictures : RecordKind::range, read));
+  table.notices = [use] { return notices_of_span(use); };
+  return table;
 }
 
 }  // namespace freezeframe::sql

@@ -1,5 +1,7 @@
 #include "running_scan.h"
 
+#include <cstdio>
+
 namespace freezeframe::sql {
 namespace {
 
@@ -8,7 +10,8 @@ constexpr std::size_t batches_ready_max = 16;
 
 }  // namespace
 
-RunningScan::RunningScan(Scan scan) : scan_(std::move(scan)), thread_([this] { run(); }) {}
+RunningScan::RunningScan(Scan scan, FindNotices notices)
+    : scan_(std::move(scan)), notices_(std::move(notices)), thread_([this] { run(); }) {}
 
 RunningScan::~RunningScan() {
   const std::lock_guard lock(mutex_);
@@ -16,9 +19,21 @@ RunningScan::~RunningScan() {
   changed_.notify_all();
 }
 
+// A query that a LIMIT has ended has an answer too, and one that has failed has none.
+Result<> RunningScan::read_and_warn() {
+  Result<> read = scan_.run(std::bind_front(&RunningScan::give, this));
+  const bool is_abandoned = [this] {
+    const std::lock_guard lock(mutex_);
+    return is_abandoned_;
+  }();
+  if (!notices_ || (!read && !is_abandoned)) return read;
+  for (const Notice& notice : notices_())
+    std::fputs(fmt::format("freezeframe: {}\n", notice.text).c_str(), stderr);
+  return read;
+}
+
 void RunningScan::run() {
-  Result<> outcome =
-      without_exceptions([&] { return scan_.run(std::bind_front(&RunningScan::give, this)); });
+  Result<> outcome = without_exceptions([this] { return read_and_warn(); });
   const std::lock_guard lock(mutex_);
   outcome_ = std::move(outcome);
   changed_.notify_all();

@@ -11,7 +11,8 @@ namespace freezeframe::sql {
 
 class RunningScan {
  public:
-  explicit RunningScan(Scan scan);
+  // DuckDB's stable interface has no warnings, so the notices go to standard error, before the end.
+  RunningScan(Scan scan, FindNotices notices);
 
   // Ends the scan, and waits for it.
   ~RunningScan();
@@ -23,9 +24,11 @@ class RunningScan {
 
  private:
   void run();
+  Result<> read_and_warn();
   Result<> give(tables::Rows& rows);
 
   const Scan scan_;
+  const FindNotices notices_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<tables::Rows> ready_;

@@ -52,6 +52,7 @@ Result<TableRead> Session::bind(Read read, const std::vector<std::string>& insta
   const std::string cluster =
       TRY(named.has("cluster") ? named.require("cluster") : usual_cluster());
   const Key key(cluster, named.take("dataset").value_or("live"));
+  const bool warns = !named.has("warn") || TRY(named.take_flag("warn"));
   const auto attempt = [&](bool afresh) -> Result<TableRead> {
     const std::shared_ptr<Reader> reader = TRY(reader_of(key, afresh));
     // Some reads fail only when they run, which is too late to bind again.
@@ -65,7 +66,9 @@ Result<TableRead> Session::bind(Read read, const std::vector<std::string>& insta
     if (!instants.empty())
       use.options =
           TRY(reads::with_revision_for(conditions, *reader, use.instants.back(), options));
-    return read(std::move(use));
+    TableRead table = TRY(read(use));
+    if (!warns) table.notices = nullptr;
+    return table;
   };
   Result<TableRead> bound = attempt(false);
   // The dataset may have been dropped since its reader connected, and another given its name.

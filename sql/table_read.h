@@ -2,6 +2,7 @@
 #pragma once
 
 #include "freezeframe/reader.h"
+#include "frontend/notices.h"
 #include "tables/columns.h"
 #include "web/query.h"
 
@@ -18,10 +19,13 @@ struct Scan {
   std::function<Result<>(const Give&)> run;
 };
 
+using FindNotices = std::function<std::vector<Notice>()>;
+
 struct TableRead {
   Scan whole;
   // If there is one, it gives a scan that has those columns, and perhaps fewer others.
   std::function<Result<Scan>(std::span<const std::size_t> columns)> narrowed;
+  FindNotices notices;  // Of what its rows leave out. It may be empty.
 };
 
 // One use of a function in a query. Those of its arguments that every read has are taken already.
@@ -40,6 +44,11 @@ Result<TableRead> read_range(Use use);
 Result<TableRead> read_summary(Use use);
 Result<TableRead> read_events(Use use);
 Result<TableRead> read_sensors(Use use);
+Result<TableRead> read_gaps(Use use);
+Result<TableRead> read_late(Use use);
+Result<TableRead> read_notices(Use use);
+
+std::vector<Notice> notices_of_span(const Use& use, std::span<const std::string> conditions = {});
 
 // An exception, such as for want of memory, must not reach DuckDB's C or end a thread.
 template <class Work>

@@ -19,6 +19,7 @@ from .errors import (
     Unsafe,
     Unstable,
 )
+from .notices import DataWarning
 from .reads import Picture, Range, Report, Subscription
 from .sensors import Channel, Extent, Sensor, SensorList
 from .store import Store, connect
@@ -26,8 +27,8 @@ from .table import Table
 from .writer import Receipt, Writer
 
 __all__ = [
-    "Channel", "Denied", "Error", "Expired", "Extent", "Invalid", "Lost", "Mismatch", "NotFound",
-    "Overloaded", "Picture", "Range", "Receipt", "Rejected", "Report", "Sensor", "SensorList",
-    "Store", "Subscription", "Table", "Unavailable", "Unsafe", "Unstable", "Writer", "__version__",
-    "connect",
+    "Channel", "DataWarning", "Denied", "Error", "Expired", "Extent", "Invalid", "Lost", "Mismatch",
+    "NotFound", "Overloaded", "Picture", "Range", "Receipt", "Rejected", "Report", "Sensor",
+    "SensorList", "Store", "Subscription", "Table", "Unavailable", "Unsafe", "Unstable", "Writer",
+    "__version__", "connect",
 ]

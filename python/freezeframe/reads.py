@@ -18,6 +18,7 @@ from .catalog import Catalog, as_array
 from .columns import Buffers, RecordColumns
 from .errors import Unavailable
 from .forks import FoundOnce, OfThisProcess
+from .notices import warn_of
 from .table import Array, Column, Labels, Path, Sparse, Table, replacing
 
 if TYPE_CHECKING:
@@ -50,7 +51,8 @@ _EVENT_ROW = np.dtype(
 class Source:
     """One dataset's reader, and its catalogue as last seen."""
 
-    def __init__(self, cluster: str, dataset: str) -> None:
+    def __init__(self, cluster: str, dataset: str, warns: bool = True) -> None:
+        self.warns = warns
         connect = functools.partial(_native.Reader, cluster, dataset)
         self._reader = OfThisProcess(connect(), connect)
         self._catalog: Catalog | None = None
@@ -63,6 +65,12 @@ class Source:
         """As it was then; and the sensors that the options select."""
         dataset, sensors = self.reader.catalog_at(at, options)
         return self.adopt(dataset), as_array(sensors, np.uint32)
+
+    def warn_of_span(
+        self, span: tuple[int, int], options: _native.ReadOptions, conditions: Sequence[str] = ()
+    ) -> None:
+        if self.warns:
+            warn_of(_native.notices_of_span(self.reader, *span, options, conditions))
 
     def fresh_catalog(self) -> Catalog:
         return self.adopt(self.reader.fetch_dataset())
@@ -174,6 +182,7 @@ class Subscription:
         self._options = options
         self._stream = OfThisProcess(stream)
         self._taken: list[tuple[int, int, _native.Records]] = []
+        self._doubts = _native.DoubtsInSeries()
         self._lock = threading.Lock()
 
     def __iter__(self) -> Subscription:
@@ -188,6 +197,8 @@ class Subscription:
                 raise StopIteration
             # It may have to fetch a name, and fail.
             report = Report(self._source, self._options, *self._taken[0])
+            if self._source.warns:
+                warn_of([self._doubts.news_in(self._taken[0][2], self._source.reader)])
             self._taken = []
             return report
 
@@ -221,6 +232,7 @@ class Range(SpanAnswer):
         # The names may have been others then, and no sensor may have had those channels yet.
         probe = options.with_sensors(selected).without_channels()
         table.read_range(source.reader, span[0], span[0], None, probe, 1, lambda _: None)
+        source.warn_of_span(span, self._options)
 
     @FoundOnce
     def sensors_with_gaps(self) -> list[str] | None:
@@ -322,11 +334,20 @@ class Events(SpanTable):
     """A row for each event, in order."""
 
 
+def read_picture(source: Source, at: int, options: _native.ReadOptions, long: bool) -> Picture:
+    records = source.reader.at(at, options)
+    picture = Picture(source, options, at, records, long)
+    if source.warns:
+        warn_of(_native.notices_of_picture(source.reader, at, records, options))
+    return picture
+
+
 def read_summary(
     source: Source, span: tuple[int, int], points: int, step: int | None,
     options: _native.ReadOptions
 ) -> Summary:
     packed, dataset = source.reader.summary(*span, points, step, options)
+    source.warn_of_span(span, options)
     rows, catalog = as_array(packed, _SUMMARY_ROW), source.adopt(dataset)
     names = [dtype.names or () for dtype in catalog.schemas]
     first_of_schema = np.cumsum([0] + [len(channels) for channels in names])
@@ -360,6 +381,7 @@ def read_events(
     source: Source, span: tuple[int, int], conditions: list[str], options: _native.ReadOptions
 ) -> Events:
     found = source.reader.events(*span, conditions, options)
+    source.warn_of_span(span, options, conditions)
     sources = source.reader.with_sources(span[1], options, conditions)
     return _events_of(source, span, sources, *found)
 
@@ -400,6 +422,7 @@ def read_ranking(
     source: Source, span: tuple[int, int], condition: str, options: _native.ReadOptions
 ) -> Table:
     packed, texts = source.reader.rank(*span, condition, options)
+    source.warn_of_span(span, options, [condition])
     value, deviation = as_array(packed, np.float64).reshape(-1, 2).T.copy()
     sensor, channel, unit = (
         Labels(np.arange(len(texts)), each) for each in np.array(texts, object).reshape(-1, 3).T)

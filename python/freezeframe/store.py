@@ -14,10 +14,10 @@ from .errors import Invalid, Lost
 from .forks import OfThisProcess
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
+from .notices import warn_of
 from .reads import (
     Events, Picture, Range, Source, Subscription, Summary, follow_events, read_audit, read_events,
-    read_firings, read_gaps,
-    read_ranking, read_rejected, read_summary,
+    read_firings, read_gaps, read_picture, read_ranking, read_rejected, read_summary,
 )
 from .sensors import Extent, SensorList
 from .sql import open_database
@@ -30,16 +30,18 @@ Tags = Optional[Mapping[str, str]]
 _Read = TypeVar("_Read", bound=Callable[..., Any])
 
 
-def connect(cluster: Path | None = None, *, tz: str | None = None) -> Store:
+def connect(cluster: Path | None = None, *, tz: str | None = None, warn: bool = True) -> Store:
     """Opens the cluster that the file describes; by default, $FREEZEFRAME_CLUSTER.
 
-    An instant that names no zone is in `tz`, or else in the local zone.
+    An instant that names no zone is in `tz`, or else in the local zone. Each read looks for
+    gaps, late records and values in doubt, and gives a DataWarning of any. `warn=False` spares it
+    those further requests, for a program that looks for them itself.
     """
     cluster = cluster or os.environ.get("FREEZEFRAME_CLUSTER")
     if not cluster:
         raise Invalid("give a cluster file, or set FREEZEFRAME_CLUSTER")
     _native.check_cluster_file(os.fspath(cluster))
-    return Store(os.path.abspath(cluster), tz or "")
+    return Store(os.path.abspath(cluster), tz or "", warn)
 
 
 Derive = Union[str, Sequence[str], Mapping[str, str]]
@@ -111,8 +113,9 @@ class Store:
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
-    def __init__(self, cluster: str, zone: str) -> None:
+    def __init__(self, cluster: str, zone: str, warns: bool = True) -> None:
         self._cluster = cluster
+        self._warns = warns
         self._zone = zone
         self._sources: dict[str, Source] = {}
         self._lock = OfThisProcess(threading.Lock(), threading.Lock)
@@ -134,7 +137,7 @@ class Store:
         options = options.with_aliases(_aliases(aliases))
         at = self._nanos(instant, source, options)
         options = self._view(source, at, options, with_late, revision)
-        return Picture(source, options, at, source.reader.at(at, options), long)
+        return read_picture(source, at, options, long)
 
     @_following_the_name
     def subscribe(
@@ -206,8 +209,8 @@ class Store:
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         summary = read_summary(source, span, points, _step(every), options)
-        if notice := source.reader.rollup_notice(*span, options):
-            warnings.warn(notice, stacklevel=3)
+        if self._warns:
+            warn_of([source.reader.rollup_notice(*span, options)])
         return summary
 
     @_following_the_name
@@ -287,8 +290,7 @@ class Store:
         options = options.with_aliases(_aliases(aliases))
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
-        if notice := source.reader.lost_entries_notice(first):
-            warnings.warn(notice, stacklevel=3)
+        warn_of([source.reader.lost_entries_notice(first)])
         return read_rejected(source, (first, last), options, long)
 
     @_following_the_name
@@ -396,7 +398,7 @@ class Store:
     def _source(self, dataset: str) -> Source:
         with self._lock.get():
             if dataset not in self._sources:
-                self._sources[dataset] = Source(self._cluster, dataset)
+                self._sources[dataset] = Source(self._cluster, dataset, self._warns)
             return self._sources[dataset]
 
     def _nanos(self, instant: Instant, source: Source, options: _native.ReadOptions) -> int:

@@ -17,6 +17,7 @@ namespace py = pybind11;
 void bind_catalog(py::module_& module);
 void bind_import(py::module_& module);
 void bind_reader(py::module_& module);
+void bind_notices(py::module_& module);
 void bind_tables(py::module_& module);
 void bind_writer(py::module_& module);
 

@@ -24,9 +24,9 @@ Result<std::vector<std::string>> names_with_late(Reader& reader, std::span<const
 
 }  // namespace
 
-std::string LateNotice::text() const {
+std::string LateNotice::text(std::string_view option) const {
   if (!sensors) return "it was not checked for late records: " + why_not.message;
-  return sentence_naming(*sensors, "had late records, which --with-late shows");
+  return sentence_naming(*sensors, fmt::format("had late records, which {} shows", option));
 }
 
 LateNotice find_late_notice(Reader& reader, std::span<const Instant> instants,

@@ -9,8 +9,9 @@ struct LateNotice {
   std::optional<std::vector<std::string>> sensors;  // Empty if they could not be found out.
   Error why_not;
 
-  // A sentence for people. Empty if there is nothing to say.
-  std::string text() const;
+  // A sentence for people, which names the option that shows them. Empty if there is nothing to
+  // say.
+  std::string text(std::string_view option = "--with-late") const;
 };
 
 // For the picture at one instant, or for the span between two. It never fails: the answer matters

@@ -3,13 +3,14 @@
 import contextlib
 import os
 import shutil
+import sys
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
 from disks import small_disks
-from harness import Cluster, Program, private_host
+from harness import PROGRAM, Cluster, Program, private_host
 from known_bugs import refuse_other_failures
 from namespaces import own_network
 from pmu import Device
@@ -21,6 +22,9 @@ def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "alone: a busy machine fails it, so it is run apart")
     if hasattr(config, "workerinput"):
         os.setsid()  # For the sake of its devices. See `Program`.
+    else:
+        # The controller imports the class of each warning that a worker has met.
+        sys.path.append(str(PROGRAM.parent / "python"))
 
 
 @pytest.hookimpl(optionalhook=True)  # type: ignore[misc]

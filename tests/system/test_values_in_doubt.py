@@ -8,10 +8,14 @@ import pytest
 from gateways import listing, sensors
 from harness import Cluster, eventually
 from nodes import paused
+from pmu import RATE
 from python_package import freezeframe as ff
 from scripted_pmu import PERIOD_NS, Pmu, Scripted, config, data
 from served import Site
 from site_gateway import Gateway
+from test_notices import warnings_of
+from test_publish import publishing
+from test_publish_meaning import Estimator
 
 HEADER = "Freezeframe-Sensors-In-Doubt"
 NOTICE = "1 sensor may have wrong values"
@@ -81,6 +85,42 @@ def test_every_way_of_reading_gives_a_notice(trio: Cluster, quiet: Quiet, tmp_pa
                         ["export", t0, t1, "--bundle", f"{tmp_path}/bundle-{at}"]):
             assert (NOTICE in trio(*command).stderr) == bool(names), command
     assert NOTICE not in trio("at", f"@{wrong}", "--sensors", "South").stderr
+
+
+def misread_and_sound(cluster: Cluster, quiet: Quiet) -> tuple[int, int]:
+    cluster("dataset", "set", "live", "--lateness", "1s")
+    Gateway(cluster, listing(quiet))
+    wrong = quiet.change()
+    eventually(lambda: "in_doubt" in sensors(cluster)["North"]["tags"])
+    sound = quiet.pass_some()
+    cluster("at", f"@{sound + PERIOD_NS}", "--wait", "30s")
+    return wrong, sound
+
+
+def test_so_does_every_replay_and_python_warns(trio: Cluster, quiet: Quiet) -> None:
+    store = ff.connect(trio.file)
+    for at, is_wrong in zip(misread_and_sound(trio, quiet), (True, False)):
+        before = at - PERIOD_NS
+        with publishing(trio, "--rate", RATE, "--from", f"@{before}", "--to", f"@{at}") as address:
+            [parts] = Estimator(address).parts()
+        assert [part.stat for part in parts] == [0x4000 if is_wrong else 0, 0]
+        watch = trio("watch", "--rate", RATE, "--from", f"@{before}", "--count", 2)
+        assert watch.stderr.count(NOTICE) == is_wrong
+        for read in (lambda: store.at(at), lambda: store.range(before, at),
+                     lambda: next(store.subscribe(RATE, after=before))):
+            assert (NOTICE in "".join(warnings_of(read))) == is_wrong
+
+
+def test_so_does_sql(trio: Cluster, quiet: Quiet, capfd: pytest.CaptureFixture[str]) -> None:
+    pytest.importorskip("duckdb", reason="Debian has no DuckDB")
+    store = ff.connect(trio.file)
+    for at, count in zip(misread_and_sound(trio, quiet), (1, 0)):
+        span = f"{at - PERIOD_NS}, {at}"
+        for source in f"at({at})", f"range({span})", f"summary({span})", f"events({span})":
+            store.sql(f"from freezeframe_{source}").fetchall()
+            assert capfd.readouterr().err.count(NOTICE) == count, source
+        assert store.sql(f"select kind, sensor from freezeframe_notices({span})").fetchall() == [
+            ("in_doubt", "North")] * count
 
 
 def test_a_doubt_outlasts_an_outage_and_restarts(trio: Cluster, quiet: Quiet) -> None:

@@ -61,7 +61,8 @@ TEST_F(Kin, AreNotMadeByATagThatMakesNoSense) {
   add("South", "tcp://a:1", "South", "8", "west", {{"follows_sensor", "0"}});
   add("meter", "a meter", "North", "7", "west", {{"follows_sensor", "0"}});
   for (const std::string id : {"0x", "-0", "0,1", "99", "99999999999"})
-    add("North~" + std::to_string(live().sensors.size()), "tcp://a:1", "North", "7", "west", {{"follows_sensor", id}});
+    add("North~" + std::to_string(live().sensors.size()), "tcp://a:1", "North", "7", "west",
+        {{"follows_sensor", id}});
   EXPECT_THAT(kin_of("North"), testing::ElementsAre("North"));
 }
 

@@ -1,0 +1,41 @@
+// What is said beside an answer, which Python gives as warnings.
+#include "frontend/notices.h"
+
+#include "binding.h"
+
+namespace freezeframe::python {
+namespace {
+
+std::vector<std::string> texts_of(const std::vector<Notice>& notices) {
+  std::vector<std::string> texts(notices.size());
+  std::ranges::transform(notices, texts.begin(), &Notice::text);
+  return texts;
+}
+
+auto notices_of_span(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options,
+                     const std::vector<std::string>& conditions) {
+  const GilReleased released;
+  return texts_of(
+      find_notices(reader, instant(from), instant(to), options, conditions, Caller::library));
+}
+
+auto notices_of_picture(Reader& reader, std::int64_t at, const std::shared_ptr<Records>& records,
+                        const ReadOptions& options) {
+  const GilReleased released;
+  const Picture picture{.at = instant(at), .records = records, .revision = options.revision};
+  return texts_of(find_notices(reader, picture, options, Caller::library));
+}
+
+}  // namespace
+
+void bind_notices(py::module_& module) {
+  module.def("notices_of_span", notices_of_span);
+  module.def("notices_of_picture", notices_of_picture);
+  py::class_<DoubtsInSeries>(module, "DoubtsInSeries")
+      .def(py::init())
+      .def("news_in", [](DoubtsInSeries& doubts, const Records& picture, const Reader& reader) {
+        return doubts.news_in(picture, reader.dataset());
+      });
+}
+
+}  // namespace freezeframe::python

@@ -1,0 +1,79 @@
+#include "frontend/notices.h"
+
+#include <algorithm>
+
+#include "frontend/doubt_notice.h"
+#include "frontend/doubt_tag.h"
+#include "frontend/gap_notice.h"
+#include "frontend/late_notice.h"
+#include "frontend/pairing_notice.h"
+#include "frontend/sources.h"
+#include "frontend/span_start.h"
+
+namespace freezeframe {
+namespace {
+
+void add(std::vector<Notice>& notices, std::string_view kind, std::string text,
+         const std::optional<std::vector<std::string>>& sensors = {}) {
+  if (!text.empty())
+    notices.push_back({kind, std::move(text), sensors.value_or(std::vector<std::string>())});
+}
+
+// Those that a picture and a span both have.
+void add_common(std::vector<Notice>& notices, Reader& reader, std::span<const Instant> instants,
+                const ReadOptions& options, std::span<const std::string> conditions,
+                Caller caller) {
+  const ReadOptions sources = sources_of(reader, instants.back(), options, conditions);
+  const DoubtNotice doubt = find_doubt_notice(reader, instants, sources);
+  add(notices, "in_doubt", doubt.text(), doubt.sensors);
+  const PairingNotice pairing = find_pairing_notice(reader, instants, options, conditions);
+  add(notices, "pairing", pairing.text(), pairing.sensors);
+  const LateNotice late = find_late_notice(reader, instants, sources);
+  add(notices, "late", late.text(caller == Caller::command ? "--with-late" : "`with_late`"),
+      late.sensors);
+}
+
+}  // namespace
+
+std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
+                                 const ReadOptions& options,
+                                 std::span<const std::string> conditions, Caller caller) {
+  std::vector<Notice> notices;
+  add(notices, "start", find_start_notice(reader, from, options));
+  const GapNotice gaps =
+      find_gap_notice(reader, from, to, sources_of(reader, to, options, conditions));
+  add(notices, "gaps", gaps.text(), gaps.sensors);
+  add_common(notices, reader, std::array{from, to}, options, conditions, caller);
+  return notices;
+}
+
+std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const ReadOptions& options,
+                                 Caller caller) {
+  std::vector<Notice> notices;
+  const GapNotice gaps = find_gap_notice(reader, picture, options);
+  add(notices, "gaps", gaps.text(), gaps.sensors);
+  add_common(notices, reader, {&picture.at, 1}, options, {}, caller);
+  return notices;
+}
+
+std::string DoubtsInSeries::news_in(const Records& picture,
+                                    const std::shared_ptr<const Dataset>& latest) {
+  if (std::exchange(dataset_, latest) != latest) {
+    doubted_.clear();
+    for (const Sensor& sensor : dataset_->sensors) {
+      if (!doubted_spans(sensor.tags).empty()) doubted_.push_back(&sensor);
+    }
+  }
+  std::vector<std::string> names;
+  for (const Sensor* sensor : doubted_) {
+    const auto row = std::ranges::lower_bound(picture.sensor, sensor->id);
+    if (row == picture.sensor.end() || *row != sensor->id || named_.contains(sensor->id)) continue;
+    const Instant stamp = picture.stamp[row - picture.sensor.begin()];
+    if (!doubts_all_of(sensor->tags, {stamp, stamp})) continue;
+    named_.insert(sensor->id);
+    names.push_back(sensor->name);
+  }
+  return DoubtNotice{std::move(names)}.text();
+}
+
+}  // namespace freezeframe

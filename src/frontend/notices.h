@@ -1,0 +1,42 @@
+// All that is said beside an answer: what it leaves out, and which of its values may be wrong. The
+// commands, Python and SQL say the same.
+#pragma once
+
+#include <set>
+
+#include "freezeframe/reader.h"
+
+namespace freezeframe {
+
+struct Notice {
+  std::string_view kind;  // Such as "start", "gaps", "in_doubt", "pairing" or "late".
+  std::string text;       // A sentence for people.
+  // All that it is about. Empty if it names none, as when the check could not be made.
+  std::vector<std::string> sensors;
+};
+
+// Whose options a notice names: `--with-late`, or `with_late`.
+enum class Caller { command, library };
+
+// These never fail: the answer matters more. `conditions` are those of a read of events.
+std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
+                                 const ReadOptions& options,
+                                 std::span<const std::string> conditions, Caller caller);
+
+// The picture is one that this reader gave with these options.
+std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const ReadOptions& options,
+                                 Caller caller);
+
+// For a series of pictures, which cannot wait for requests. It names each sensor once.
+class DoubtsInSeries {
+ public:
+  // A sentence for people, or empty. `latest` is the reader's catalogue.
+  std::string news_in(const Records& picture, const std::shared_ptr<const Dataset>& latest);
+
+ private:
+  std::shared_ptr<const Dataset> dataset_;
+  std::vector<const Sensor*> doubted_;  // Those of it that have any span in doubt.
+  std::set<SensorId> named_;
+};
+
+}  // namespace freezeframe
