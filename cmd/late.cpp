@@ -1,5 +1,4 @@
-#include "frontend/doubt_notice.h"
-#include "frontend/late_notice.h"
+#include "frontend/notices.h"
 #include "reading.h"
 
 namespace freezeframe::late_command {
@@ -8,11 +7,9 @@ namespace {
 Result<> print_rejected(Reading& reading, bool every_reason) {
   std::vector<Instant> span = TRY(reading.open());
   if (span.empty()) span = {beginning_of_time, end_of_time - Duration(1)};
-  const std::string notice = lost_entries_notice(reading.reader(), span[0]);
-  if (!notice.empty()) fmt::print(stderr, "{}\n", notice);
-  const std::string doubt =
-      find_late_doubts(*reading.reader().dataset(), span[0], span[1], reading.options()).text();
-  if (!doubt.empty()) fmt::print(stderr, "{}\n", doubt);
+  for (const Notice& notice :
+       find_late_log_notices(reading.reader(), span[0], span[1], reading.options()))
+    fmt::print(stderr, "{}\n", notice.text);
   if (!reading.raw()) return reading.output().rejected(span[0], span[1], every_reason);
   RawStream output;
   const EachRejected print = [&](const Records& records, auto) { return output.add(records); };

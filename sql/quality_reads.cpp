@@ -1,6 +1,5 @@
 // The functions that show what the other reads leave out.
 #include "frontend/answer_output.h"
-#include "frontend/late_notice.h"
 #include "table_read.h"
 #include "tables/answer_tables.h"
 #include "tables/record_table.h"
@@ -40,8 +39,7 @@ Result<TableRead> read_late(Use use) {
     return give(rows);
   };
   const auto notices = [=] {
-    std::string text = lost_entries_notice(*use.reader, use.instants[0]);
-    return text.empty() ? std::vector<Notice>() : std::vector{Notice{"lost", std::move(text)}};
+    return find_late_log_notices(*use.reader, use.instants[0], use.instants[1], use.options);
   };
   return TableRead{.whole = {table->specs(), run}, .notices = notices};
 }

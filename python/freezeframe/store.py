@@ -290,7 +290,7 @@ class Store:
         options = options.with_aliases(_aliases(aliases))
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
-        warn_of([source.reader.lost_entries_notice(first)])
+        warn_of(_native.notices_of_late_log(source.reader, first, last, options))
         return read_rejected(source, (first, last), options, long)
 
     @_following_the_name

@@ -31,6 +31,10 @@ auto notices_of_picture(Reader& reader, std::int64_t at, const std::shared_ptr<R
 void bind_notices(py::module_& module) {
   module.def("notices_of_span", notices_of_span);
   module.def("notices_of_picture", notices_of_picture);
+  module.def("notices_of_late_log", [](const Reader& reader, std::int64_t from, std::int64_t to,
+                                       const ReadOptions& options) {
+    return texts_of(find_late_log_notices(reader, instant(from), instant(to), options));
+  });
   py::class_<DoubtsInSeries>(module, "DoubtsInSeries")
       .def(py::init())
       .def("news_in", [](DoubtsInSeries& doubts, const Records& picture, const Reader& reader) {

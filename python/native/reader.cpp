@@ -313,10 +313,6 @@ void bind_reader(py::module_& module) {
       .def("sensors_with_late_records", sensors_with_late_records)
       .def("rollup_notice", rollup_notice)
       .def("sensors_in_doubt", sensors_in_doubt)
-      .def("lost_entries_notice",
-           [](const Reader& reader, std::int64_t from) {
-             return lost_entries_notice(reader, instant(from));
-           })
       .def("sensors_cut_at_start", sensors_cut_at_start)
       .def("with_sources", with_sources)
       .def("with_revision", with_revision)

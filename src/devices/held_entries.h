@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "client/doubt_tag.h"
 #include "devices/link.h"
-#include "frontend/doubt_tag.h"
 
 namespace freezeframe::devices {
 

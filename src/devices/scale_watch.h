@@ -6,8 +6,8 @@
 // or a new connection does not show that, since the change may have come before it.
 #pragma once
 
+#include "client/doubt_tag.h"
 #include "formats/c37/change_watch.h"
-#include "frontend/doubt_tag.h"
 
 namespace freezeframe::devices {
 

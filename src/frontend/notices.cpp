@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "client/doubt_tag.h"
 #include "frontend/doubt_notice.h"
-#include "frontend/doubt_tag.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/pairing_notice.h"
@@ -53,6 +53,15 @@ std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const R
   const GapNotice gaps = find_gap_notice(reader, picture, options);
   add(notices, "gaps", gaps.text(), gaps.sensors);
   add_common(notices, reader, {&picture.at, 1}, options, {}, caller);
+  return notices;
+}
+
+std::vector<Notice> find_late_log_notices(const Reader& reader, Instant from, Instant to,
+                                          const ReadOptions& options) {
+  std::vector<Notice> notices;
+  add(notices, "lost", lost_entries_notice(reader, from));
+  const DoubtNotice doubt = find_late_doubts(*reader.dataset(), from, to, options);
+  add(notices, "in_doubt", doubt.text(), doubt.sensors);
   return notices;
 }
 

@@ -27,6 +27,10 @@ std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
 std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const ReadOptions& options,
                                  Caller caller);
 
+// For a listing of the late log.
+std::vector<Notice> find_late_log_notices(const Reader& reader, Instant from, Instant to,
+                                          const ReadOptions& options);
+
 // For a series of pictures, which cannot wait for requests. It names each sensor once.
 class DoubtsInSeries {
  public:

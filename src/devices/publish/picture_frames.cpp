@@ -5,10 +5,10 @@
 #include "base/check.h"
 #include "base/fail.h"
 #include "base/host.h"
+#include "client/doubt_tag.h"
 #include "devices/publish/timing.h"
 #include "devices/sensor_choice.h"
 #include "formats/c37/data.h"
-#include "frontend/doubt_tag.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
