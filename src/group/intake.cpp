@@ -17,6 +17,8 @@ constexpr std::size_t early_bytes_max = 2 * batch_size_max + (64 << 10);
 // early.
 constexpr std::size_t unsynced_bytes_max = 32 << 20;
 
+constexpr std::size_t gaps_told_max = 64;
+
 constexpr Duration leap_second = 1s;
 
 // A writer fetches the catalogue each second.
@@ -134,8 +136,24 @@ bool Intake::keeps_next_of(StreamId stream) const {
 std::optional<Lacking> Intake::gap_before(const Poll& poll) const {
   if (!state_.committed || state_.committed->find(poll.stream) == nullptr) return std::nullopt;
   const std::uint64_t taken = state_.store.appended(poll.stream).count;
-  if (taken >= poll.sent || !has_room() || keeps_next_of(poll.stream)) return {};
-  return Lacking{poll.stream, taken, poll.serial};
+  if (taken >= poll.sent || !has_room()) return {};
+  Lacking lacking{poll.stream, taken, poll.serial};
+  if (const auto next = early_.find({poll.stream, taken + 1}); next != early_.end()) {
+    // C2, C4. Each copy brings the writer's clock as it is now, which may show who is wrong.
+    if (!is_too_far_ahead(next->second.first, clock_)) return {};
+    lacking.gaps = {{taken + 1, taken + 1}};
+    return lacking;
+  }
+  std::uint64_t first = taken + 1;
+  for (auto kept = early_.upper_bound({poll.stream, taken});
+       first <= poll.sent && lacking.gaps.size() < gaps_told_max; ++kept) {
+    const bool is_last = kept == early_.end() || kept->first > std::pair(poll.stream, poll.sent);
+    const std::uint64_t last = is_last ? poll.sent : kept->first.second - 1;
+    if (first <= last) lacking.gaps.push_back({first, last});
+    if (is_last || last + 1 == poll.sent) break;
+    first = last + 2;
+  }
+  return lacking;
 }
 
 Result<> Intake::append(const Batch& batch) {
@@ -205,6 +223,7 @@ void Intake::note_max_skew(Instant clock) {
 }
 
 Uptime Intake::on_turn(Now now) {
+  clock_ = now.wall;
   note_max_skew(now.wall);
   Uptime next = early_.empty() ? never : resumption_.opens_at(now.steady);
   for (auto kept = early_.begin(); kept != early_.end();) {

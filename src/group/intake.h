@@ -58,7 +58,8 @@ class Intake {
   std::size_t early_bytes_ = 0;
   // P10. Batches that were built before `max_skew` was lowered may be stamped up to this.
   Instant stamps_allowed_ = beginning_of_time;
-  Duration max_skew_{};  // As of the last turn.
+  Instant clock_ = beginning_of_time;  // As of the last turn.
+  Duration max_skew_{};                // As of the last turn.
   // By checksum. A batch that waits is looked at on every turn.
   mutable std::map<std::uint64_t, Instant> own_times_;
 };

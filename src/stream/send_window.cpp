@@ -11,46 +11,99 @@ namespace {
 // So that the window bounds the number of small batches too.
 constexpr std::size_t batch_overhead_bytes = 512;
 
-// The ceiling, in open windows: three seconds of a group at full load. A loss with more than the
+// With no acks to go by, the window is this share of the longest queue.
+constexpr std::size_t least_windows_per_queue = 16;
+
+// The ceiling, in longest queues: three seconds of a group at full load. A loss with more than the
 // lesser on its way shows a group that does not keep up, since a connection queues twice as much.
 constexpr std::size_t ceiling_max = 32;
 constexpr std::size_t ceiling_min = 8;
 constexpr std::size_t acked_per_byte_regained = 8;
 
+// Each measurement leaves the link idle for a round trip.
+constexpr int round_trips_per_measurement = 16;
+
 }  // namespace
 
-SendWindow::SendWindow(std::size_t open_bytes)
-    : open_bytes_(open_bytes), ceiling_bytes_(ceiling_max * open_bytes) {}
+SendWindow::SendWindow(std::size_t queue_bytes_max)
+    : queue_bytes_max_(queue_bytes_max),
+      window_bytes_(queue_bytes_max / least_windows_per_queue + 1),
+      ceiling_bytes_(ceiling_max * queue_bytes_max) {}
 
 void SendWindow::add(std::size_t bytes, Uptime came) {
   const Duration apart = std::clamp<Duration>(came - came_, 0ns, timing::paced_apart_max);
   came_ = std::max(came_, came);
-  added_bytes_ += unacked_.emplace_back(Unacked{bytes + batch_overhead_bytes, apart * 2 / 3}).bytes;
+  added_bytes_ += bytes + batch_overhead_bytes;
+  unacked_.push_back({.bytes_through = added_bytes_, .came = came_, .after = apart * 4 / 5});
 }
 
-void SendWindow::on_acked(std::uint64_t count) {
+std::uint64_t SendWindow::bytes_through(std::uint64_t count) const {
+  return count <= acked_ ? acked_bytes_ : unacked_[count - acked_ - 1].bytes_through;
+}
+
+void SendWindow::on_acked(std::uint64_t count, Uptime now) {
   CHECK(count <= released_, "a batch is acked before it is released");
-  for (; acked_ < count; ++acked_, unacked_.pop_front()) {
-    acked_bytes_ += unacked_.front().bytes;
-    ceiling_bytes_ = std::min(ceiling_bytes_ + unacked_.front().bytes / acked_per_byte_regained,
-                              ceiling_max * open_bytes_);
+  if (count <= acked_) return;
+  const std::uint64_t bytes = bytes_through(count) - acked_bytes_;
+  const Duration took = now - unacked_[count - acked_ - 1].released_at;
+  for (; acked_ < count; ++acked_) unacked_.pop_front();
+  acked_bytes_ += bytes;
+  measure(took, now);
+  resize(bytes, now);
+}
+
+void SendWindow::measure(Duration took, Uptime now) {
+  if (phase_ == Phase::timing) {
+    phase_ = Phase::steady;
+    round_trip_ = took;
+    measured_at_ = now;
+  }
+  round_trip_ = std::min(round_trip_, took);
+  const bool is_far_behind =
+      !unacked_.empty() &&
+      now > unacked_.front().came + timing::stream_far_behind + 2 * round_trip_;
+  const Duration lasts = timing::round_trip_lasts + round_trips_per_measurement * round_trip_;
+  if (is_far_behind && now > measured_at_ + lasts) phase_ = Phase::draining;
+  if (phase_ == Phase::draining && acked_ == released_) {
+    RARE_PATH("writer: the round trip is measured again");
+    phase_ = Phase::timing;
   }
 }
 
+void SendWindow::resize(std::uint64_t newly_acked_bytes, Uptime now) {
+  using Seconds = std::chrono::duration<double>;
+  const Seconds travel = 2 * round_trip_;
+  const Seconds span = travel + timing::queue_length;
+  lately_acked_bytes_ *= span / (span + (now - std::exchange(acked_at_, now)));
+  lately_acked_bytes_ += static_cast<double>(newly_acked_bytes);
+  const auto travelling = static_cast<std::size_t>(lately_acked_bytes_ * (travel / span));
+  const std::size_t queued = static_cast<std::size_t>(lately_acked_bytes_) - travelling +
+                             queue_bytes_max_ / least_windows_per_queue + 1;
+  ceiling_bytes_ = std::min(ceiling_bytes_ + newly_acked_bytes / acked_per_byte_regained,
+                            ceiling_max * queue_bytes_max_);
+  window_bytes_ = std::min(travelling + std::min(queued, queue_bytes_max_), ceiling_bytes_);
+}
+
 void SendWindow::on_loss() {
-  if (on_their_way() > ceiling_min * open_bytes_) ceiling_bytes_ = ceiling_min * open_bytes_;
+  if (on_their_way() > ceiling_min * queue_bytes_max_)
+    ceiling_bytes_ = ceiling_min * queue_bytes_max_;
+}
+
+bool SendWindow::has_room(std::uint64_t held, std::uint64_t sent) const {
+  return bytes_through(sent) < bytes_through(held) + window_bytes_;
 }
 
 Uptime SendWindow::next_at(bool deaf) const {
-  if (released_bytes_ == added_bytes_) return never;
-  if (on_their_way() < open_bytes_) return long_ago;
-  if (on_their_way() >= ceiling_bytes_ && !deaf) return never;
-  return released_at_ + unacked_[released_ - acked_].after;
+  if (released_ == acked_ + unacked_.size()) return never;
+  if (!deaf && (phase_ == Phase::draining || on_their_way() >= ceiling_bytes_)) return never;
+  if (has_room(acked_, released_)) return long_ago;
+  return paced_to_ + unacked_[released_ - acked_].after;
 }
 
 void SendWindow::release(Uptime now) {
-  released_bytes_ += unacked_.at(released_++ - acked_).bytes;
-  released_at_ = now;
+  Unacked& batch = unacked_.at(released_++ - acked_);
+  batch.released_at = now;
+  paced_to_ = std::clamp(paced_to_ + batch.after, now - timing::pace_slack, now);
 }
 
 }  // namespace freezeframe

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "base/check.h"
 #include "stream/opening.h"
@@ -10,10 +11,6 @@
 
 namespace freezeframe {
 namespace {
-
-// A resend that fills the replica's queue would only be dropped again.
-constexpr std::size_t resend_bytes = 2 << 20;
-constexpr std::size_t resend_bytes_max = 4 * resend_bytes;
 
 // No slot has this for its latest. So a claim opens no stream, even once its own is forgotten.
 constexpr StreamId no_such_stream{std::numeric_limits<std::underlying_type_t<StreamId>>::max()};
@@ -49,7 +46,7 @@ void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now)
   if (const auto* update = std::get_if<RowUpdate>(&message)) {
     on_row(from, *update, now);
   } else if (const auto* committed = std::get_if<Committed>(&message)) {
-    on_committed(from, committed->config);
+    on_committed(from, committed->config, now);
   } else if (const auto* gap = std::get_if<Lacking>(&message)) {
     on_gap(from, *gap, now);
   } else if (const auto* refused = std::get_if<Refused>(&message)) {
@@ -78,11 +75,12 @@ Uptime StreamWriter::on_turn(Now now) {
     }
     next = ask_at_;
   }
+  for (Follower& follower : followers_) fill_gaps(follower, now);
   if (state_ == State::open) next = std::min(next, release(now));
   for (Follower& follower : followers_) {
-    if (acked_ >= ack_wanted_) follower.resend_at = never;
-    if (now.steady >= follower.resend_at) resend_to(follower, now);
-    next = std::min(next, follower.resend_at);
+    if (acked_ >= ack_wanted_) follower.poll_at = never;
+    if (now.steady >= follower.poll_at) send_poll(follower, now);
+    next = std::min(next, follower.poll_at);
   }
   return next;
 }
@@ -170,7 +168,7 @@ Uptime StreamWriter::release(Now now) {
 }
 
 void StreamWriter::transmit(const Batch& batch, Now now) {
-  Append append = wrap(last_released_ = batch, now);
+  Append append = wrap(batch, now);
   if (std::max(acked_, last_unhurried_) >= window_.released()) waits_since_ = sent_at_;
   sent_at_ = now.steady;
   window_.release(now.steady);
@@ -183,7 +181,7 @@ void StreamWriter::transmit(const Batch& batch, Now now) {
     if (const Duration took = std::exchange(follower.slowest_ack, {}); took > 0ns && !open_.side) {
       append.ack_times.push_back({follower.node, took});
     }
-    follower.resend_at = std::min(follower.resend_at, next_poll(now));
+    follower.poll_at = std::min(follower.poll_at, next_poll(now));
   }
   broadcast(std::move(append));
 }
@@ -199,14 +197,13 @@ Append StreamWriter::wrap(Batch batch, Now now) const {
 }
 
 // A replica takes a while to get round hundreds of writers, and their polls would add to that.
-Duration StreamWriter::resend_after() const {
-  return std::max(timing::resend_after,
-                  std::ssize(config_->streams) * timing::resend_after_per_stream);
+Duration StreamWriter::poll_after() const {
+  return std::max(timing::poll_after, std::ssize(config_->streams) * timing::poll_after_per_stream);
 }
 
 Uptime StreamWriter::next_poll(Now now) const {
   const Duration to_the_end = std::chrono::abs(waits_since_ + open_.grace - now.steady);
-  return now.steady + std::clamp(to_the_end / 2, timing::last_polls_every, resend_after());
+  return now.steady + std::clamp(to_the_end / 2, timing::last_polls_every, poll_after());
 }
 
 void StreamWriter::log(const BatchContent& content, Now now) {
@@ -214,63 +211,67 @@ void StreamWriter::log(const BatchContent& content, Now now) {
   send(std::max({sent_.seal, seal_wanted_, logging_time_.value_or(now.wall)}), content, now);
 }
 
-// Acked batches that a replica lacks are its own business: it fetches them from a peer (D2).
-void StreamWriter::resend_to(Follower& follower, Now now) {
-  follower.resend_at = next_poll(now);
-  // A replica that has not answered the last poll is down or paused, and needs no more bytes.
-  if (std::exchange(follower.answered, false)) send_missing(follower, now);
+// The poll follows the batches through every queue. So a batch that it finds missing is lost, and
+// no other is ever sent again: on a narrow link, repeats of what is only queued would fill it.
+void StreamWriter::send_poll(Follower& follower, Now now) {
+  follower.poll_at = next_poll(now);
   Poll numbered = poll();
-  numbered.sent = window_.released();
+  numbered.sent = follower.gaps.empty() ? window_.released() : follower.gaps.front().first - 1;
   numbered.serial = ++polls_;
   network_.send(peer_of(follower.node), {group_, numbered});
+  // The owner may be slow to give a body back, and the replica must not take it for dead.
+  const std::uint64_t next = std::max(follower.held, acked_) + 1;
+  if (next <= sent_.count && lacks_body(next) && !is_deaf(now.steady)) {
+    Poll alive = poll();
+    alive.idle = true;
+    network_.send(peer_of(follower.node), {group_, alive});
+  }
 }
 
-// Behind a queue, a replica answers old polls while it drops duplicates, and so seems to be stuck.
-// Sending everything again for each such answer would keep that queue full for good.
-void StreamWriter::send_missing(Follower& follower, Now now) {
-  const std::uint64_t held = std::max(follower.held, acked_);
-  const bool on_their_way = follower.resent > held;
-  if (on_their_way && now.steady < follower.resent_at + follower.patience) return;
-  follower.patience =
-      on_their_way ? std::min(2 * follower.patience, timing::patience_max) : timing::patience_min;
-  send_after(held, resend_bytes, follower, now);
-}
-
-// What was sent before the poll has been lost, so there is nothing to be patient for.
-void StreamWriter::on_gap(NodeId from, const Lacking& gap, Now now) {
+void StreamWriter::on_gap(NodeId from, const Lacking& lacking, Now now) {
   const auto follower = std::ranges::find(followers_, from, &Follower::node);
-  if (state_ != State::open || gap.stream != stream_ || follower == followers_.end() ||
-      gap.serial <= follower->polls_before || gap.taken < acked_ || trouble_) {
+  if (state_ != State::open || lacking.stream != stream_ || follower == followers_.end() ||
+      lacking.serial <= follower->polls_before) {
     return;
   }
-  window_.on_loss();
-  follower->patience = std::max(follower->patience, timing::patience_min);
-  // It must gain on the new batches, however long a round trip takes.
-  const std::uint64_t since = window_.released_bytes() - follower->released_before;
-  send_after(gap.taken, std::clamp(2 * since, resend_bytes, resend_bytes_max), *follower, now);
-}
-
-void StreamWriter::send_after(std::uint64_t held, std::size_t bytes_max, Follower& follower,
-                              Now now) {
-  follower.resent_at = now.steady;
-  follower.polls_before = polls_;
-  follower.released_before = window_.released_bytes();
-  std::size_t bytes = 0;
-  for (std::uint64_t count = held;
-       count < window_.released() && bytes <= bytes_max && !lacks_body(count + 1); ++count) {
-    RARE_PATH("writer: batch sent again");
-    follower.resent = count + 1;
-    bytes += batch(count + 1).body.size() + sizeof(Batch);
-    network_.send(peer_of(follower.node), {group_, wrap(batch(count + 1), now)});
+  follower->held = std::min(follower->held, lacking.taken);
+  std::deque<Lacking::Gap>& gaps = follower->gaps;
+  if (trouble_) {
+    // Whatever made the replica refuse that batch may last, so only that one goes, and seldom.
+    if (now.steady < follower->offered_at + follower->refusal_lasts) return;
+    follower->offered_at = now.steady;
+    follower->refusal_lasts =
+        std::clamp(2 * follower->refusal_lasts, timing::poll_after, timing::refusal_lasts_max);
+    gaps = {{lacking.taken + 1, lacking.taken + 1}};
+    return;
   }
-  // The owner may be slow to give a body back, and even a repeat shows that the writer is alive.
-  if (bytes == 0 && held < sent_.count && lacks_body(held + 1))
-    network_.send(peer_of(follower.node), {group_, wrap(last_released_, now)});
+  if (lacking.taken >= acked_) window_.on_loss();
+  if (lacking.gaps.empty()) gaps = {{lacking.taken + 1, window_.released()}};
+  for (const Lacking::Gap& gap : lacking.gaps | std::views::reverse) {
+    if (gaps.empty() || gap.last < gaps.front().first) gaps.push_front(gap);
+  }
 }
 
-void StreamWriter::raise_acked(std::uint64_t count) {
+// Acked batches that a replica lacks are its own business: it fetches them from a peer (D2).
+void StreamWriter::fill_gaps(Follower& follower, Now now) {
+  const std::uint64_t held = std::min(std::max(follower.held, acked_), window_.released());
+  while (!follower.gaps.empty()) {
+    Lacking::Gap& gap = follower.gaps.front();
+    gap.first = std::max(gap.first, held + 1);
+    if (gap.first > std::min(gap.last, window_.released())) {
+      follower.gaps.pop_front();
+      continue;
+    }
+    if (lacks_body(gap.first) || !window_.has_room(held, gap.first - 1)) return;
+    RARE_PATH("writer: batch sent again");
+    network_.send(peer_of(follower.node), {group_, wrap(batch(gap.first++), now)});
+    follower.polls_before = polls_;
+  }
+}
+
+void StreamWriter::raise_acked(std::uint64_t count, Now now) {
   acked_ = std::max(acked_, count);
-  window_.on_acked(acked_);
+  window_.on_acked(acked_, now.steady);
 }
 
 void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
@@ -284,7 +285,7 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   if (is_as_sent(row)) keep_row(update);
   const std::uint64_t delivered = std::min(held_by_members(), window_.released());
   if (delivered > acked_) {
-    raise_acked(delivered);
+    raise_acked(delivered, now);
     waits_since_ = now.steady;
     trouble_.reset();
   }
@@ -293,13 +294,11 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   const std::uint64_t held = row.held(stream_);
   if (held > follower->held) {
     // If no ack follows, a member's rows may not reach this writer. A poll brings them from others.
-    if (now.steady < waits_since_ + resend_after())
-      follower->resend_at = now.steady + resend_after();
+    if (now.steady < waits_since_ + poll_after()) follower->poll_at = now.steady + poll_after();
+    follower->refusal_lasts = {};
     const std::uint64_t timed = std::clamp(last_unhurried_ + 1, follower->held + 1, held);
     follower->slowest_ack = std::max(follower->slowest_ack, ack_timer_.age_of(timed, now.steady));
   }
-  // One that is making progress is only slow, and a second copy would slow it further.
-  follower->answered = held <= follower->held;
   follower->held = held;  // It falls if the replica lost its disk.
   // The replicas of many writers trade their rows directly.
   if (!update.only_own && row.entries.size() < 2 * many_writers) follower->row_to_relay = row;
@@ -349,7 +348,7 @@ Instant StreamWriter::awaited() const {
   return least;
 }
 
-void StreamWriter::on_committed(NodeId from, const Config& config) {
+void StreamWriter::on_committed(NodeId from, const Config& config, Now now) {
   if (config_ && config.term < config_->term) return;
   if (!config_ || config.term > config_->term) {
     if (open_.side && state_ == State::opening && config.has_side_streams()) ask_at_ = long_ago;
@@ -358,10 +357,8 @@ void StreamWriter::on_committed(NodeId from, const Config& config) {
     follow(config.replicas());
   }
   if (!contains(witnesses_, from)) witnesses_.push_back(from);
-  // A replica that is between terms has no row to answer with, but it can store batches.
-  for (Follower& follower : followers_) follower.answered |= follower.node == from;
   if (state_ == State::opening) judge_opening();
-  if (state_ == State::open) judge_stream();
+  if (state_ == State::open) judge_stream(now);
 }
 
 void StreamWriter::judge_opening() {
@@ -382,7 +379,7 @@ void StreamWriter::judge_opening() {
   if (trouble_ && !open_.after_silence) state_ = State::refused;
 }
 
-void StreamWriter::judge_stream() {
+void StreamWriter::judge_stream(Now now) {
   const Stream* mine = config_->find(stream_);
   if (mine == nullptr) {
     // Some of what is unacked may be delivered, which only its keys can tell.
@@ -403,7 +400,7 @@ void StreamWriter::judge_stream() {
   }
   CHECK(mine->cut.count <= window_.released(), "a cut is past the last batch sent");
   CHECK(!mine->closed || mine->cut.count >= acked_, "P2: a stream ended before an acked batch");
-  raise_acked(mine->cut.count);
+  raise_acked(mine->cut.count, now);
   if (mine->closed) state_ = State::closed;
   const bool confirmed = config_->is_majority(witnesses_);
   std::erase_if(wanted_, [&](SensorId sensor) {
@@ -417,7 +414,7 @@ void StreamWriter::follow(const Nodes& replicas) {
   std::erase_if(followers_, [&](const Follower& each) { return !contains(replicas, each.node); });
   for (const NodeId node : replicas) {
     if (std::ranges::find(followers_, node, &Follower::node) == followers_.end()) {
-      followers_.push_back({.node = node, .resend_at = long_ago});
+      followers_.push_back({.node = node, .poll_at = long_ago});
     }
   }
 }

@@ -157,13 +157,11 @@ class StreamWriter {
   struct Follower {
     NodeId node{};
     std::uint64_t held = 0;
-    bool answered = false;     // With no progress, since it was last polled.
-    Uptime resend_at = never;  // Put off whenever `held` rises.
-    std::uint64_t resent = 0;  // The last batch that was sent again.
-    Uptime resent_at;
-    Duration patience{};  // Before those are sent yet again, unless they are known to be lost.
-    std::uint64_t polls_before = 0;     // Them.
-    std::uint64_t released_before = 0;  // In bytes.
+    Uptime poll_at = never;          // Put off whenever `held` rises.
+    std::deque<Lacking::Gap> gaps;   // It has reported these, and they are yet to be sent again.
+    std::uint64_t polls_before = 0;  // The last batch that was sent again. Their answers are old.
+    Uptime offered_at = long_ago;    // When a batch that was refused last went to it again.
+    Duration refusal_lasts{};
     std::optional<Row> row_to_relay;
     std::array<Instant, 2> awaited{end_of_time, end_of_time};
     Duration slowest_ack{};  // Since the last batch.
@@ -175,26 +173,25 @@ class StreamWriter {
   bool all_read_sheets() const;
   bool is_as_sent(std::uint64_t count, RunningSum sum) const;
   bool is_as_sent(const Row& row) const;
-  void on_committed(NodeId from, const Config& config);
+  void on_committed(NodeId from, const Config& config, Now now);
   void follow(const Nodes& replicas);
   void judge_opening();
-  void judge_stream();
-  void resend_to(Follower& follower, Now now);
+  void judge_stream(Now now);
+  void send_poll(Follower& follower, Now now);
   bool may_finish() const { return state_ == State::open && finishing_ && acked_ == sent_.count; }
   bool has_request() const;
   GroupMessage request() const;
   Duration request_period() const;
   bool idles() const;
   Poll poll() const;
-  Duration resend_after() const;
+  Duration poll_after() const;
   Uptime next_poll(Now now) const;
   Append wrap(Batch batch, Now now) const;
-  void send_missing(Follower& follower, Now now);
-  void on_gap(NodeId from, const Lacking& gap, Now now);
-  void send_after(std::uint64_t held, std::size_t bytes_max, Follower& follower, Now now);
+  void on_gap(NodeId from, const Lacking& lacking, Now now);
+  void fill_gaps(Follower& follower, Now now);
   Uptime release(Now now);
   void transmit(const Batch& batch, Now now);
-  void raise_acked(std::uint64_t count);
+  void raise_acked(std::uint64_t count, Now now);
   Batch& batch(std::uint64_t number) { return unacked_.at(number - unacked_.front().number); }
   bool lacks_body(std::uint64_t number) const { return dropped_[number - unacked_.front().number]; }
   Open opening() const;
@@ -220,7 +217,6 @@ class StreamWriter {
   std::uint64_t acked_ = 0;
   std::uint64_t polls_ = 0;
   std::deque<Batch> unacked_;
-  Batch last_released_;
   std::deque<bool> dropped_;  // For each of those, whether its body is.
   std::size_t unacked_bytes_ = 0;
   std::deque<RunningSum> sums_{first_sum};  // Up to each of the last batches that were sent.

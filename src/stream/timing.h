@@ -5,13 +5,26 @@
 
 namespace freezeframe::timing {
 
-// Requests and batches are repeated only if something was lost or a replica is down, so these
-// need not be tight. They must stay well under the shortest grace.
+// Requests are repeated, and replicas polled, only if something was lost or a replica is down, so
+// these need not be tight. They must stay well under the shortest grace.
 constexpr Duration ask_every = 20ms;
-constexpr Duration resend_after = 15ms;
-constexpr Duration resend_after_per_stream = 80us;
-constexpr Duration patience_min = 4 * resend_after;
-constexpr Duration patience_max = 4 * patience_min;
+constexpr Duration poll_after = 15ms;
+constexpr Duration poll_after_per_stream = 80us;
+
+// A batch that was refused is offered again after a wait that doubles up to this.
+constexpr Duration refusal_lasts_max = 16 * poll_after;
+
+// The queue that a backlog keeps ahead of the narrowest link, disk or core. It keeps that one busy
+// through a late turn.
+constexpr Duration queue_length = 50ms;
+
+// A stream whose oldest unacked records came this long ago measures its round trip again, but not
+// more often than the second span allows.
+constexpr Duration stream_far_behind = 1s;
+constexpr Duration round_trip_lasts = 2s;
+
+// The pace makes up for turns that are late by this much.
+constexpr Duration pace_slack = 20ms;
 
 // Batches whose records came further apart than this are paced as if they had not.
 constexpr Duration paced_apart_max = 5 * ask_every;

@@ -1,0 +1,48 @@
+# A link of finite width
+
+**The problem.** A gateway sent 19 MB/s through a link with half as much again to spare. After one blip of 0.3 s, reads were 13.7 s behind 30 s later, and rising. The link stayed full, and TCP lost almost nothing.
+No test could show it: `slow_link` adds only delay.
+
+**The cause.** A writer sent up to 2 MB again whenever a replica answered a poll with no progress, at least every 240 ms. Behind a queue that is longer than that, a replica always seems stuck, since it is reading repeats.
+
+## Sending again
+
+A poll follows the batches through every queue, so a replica that lacks a batch when the poll comes has really lost it. That report, `Lacking`, existed already, beside the timer. Now it is the only trigger, it lists the very gaps, and the repeats go through the window.
+
+**What went wrong.** Two stories and 2 seeds of 1,000 then hung. Repeats had a second job that nothing stated: each brings the writer's present clock, and a replica whose own clock is in doubt waits for that. Such a replica now asks for the batch that it keeps.
+A clock in each poll would be cleaner, but is a change of the wire for a case that needs every clock of a group to be wrong.
+
+## The window
+
+It was a fixed 1 MB, and beyond that batches went at 1.5 times their own pace, up to 32 MB. On a link that is narrower than 1.5, that fills the queue. The hard part is that a queue, a long way and an outage all look alike from the acks.
+
+| Option | Why not |
+|---|---|
+| Only what was acked in the last 100 ms | A link or disk that turns slower than that throttles the stream for good. |
+| The least round trip of the last few seconds, as a base | In a long catch-up the queue is never empty, so the base creeps up, and the queue with it. |
+| Shrink, and see whether the round trip falls | A sudden delay of D then costs 2 D once, and noise can lock in a long queue. |
+| Ask TCP what is unsent | It is exact, but needs a call through every kind of network and thread, and sees no disk or core. |
+
+Those were reasoned out, and not built. We kept the pace, at 1.25, so that a sudden delay costs only itself. The window is what was acked in two round trips and 50 ms. A stream that is over a second behind lets its queue drain every 2 s, and times a batch on the empty way.
+
+## What each gained
+
+Two groups and 100,000 records a second behind `tc tbf`, one run each, on three cores beside compilers. The lag is about 85 ms with no fault. The figures of 0.8.0 are from an earlier sitting.
+
+| Case | 0.8.0 | Only the gaps, with the old window | And the new window |
+|---|---|---|---|
+| Width 1.5, all packets lost for 0.3 s | 13.7 s after 30 s, rising | Caught up at the next look, 5 s later | The same |
+| Width 1.3, nodes paused for 3 s | 34 s after 40 s, rising | Caught up 5 s later | 125 ms 5 s later, and caught up at the next look |
+| Width 0.83 for 15 s, then 1.2 | It fell only at width 4. | 2.0 s at worst; caught up 10 s later | 1.4 s at worst; caught up 10 s later |
+| Width 1.5, paused for 0.3 s and 1 s; width 2, for 3 s; width 3, for 3 s and 10 s | Rising in each | Not run | Caught up at the next look in each |
+| A model of the link: the queue 8 to 18 s after an outage of 10 s, at width 1.3 | | 5.8 s | Under 0.1 s |
+
+So the repeats were the whole collapse. The window gains a short queue for polls and questions, and lets a long, wide link be filled.
+
+**What is left.** A writer that hears nothing goes on sending at its pace, since it may only be deaf. So an outage leaves up to 16 MB queued for each replica, which drains once before anything more is sent.
+
+## The fault, for tests
+
+`bench` has `narrow_link`, the simulator draws it and has a story, and the audit stalls the nodes behind throttled gateways.
+Our first `narrow_link` scaled each direction by its own traffic. The acks' direction then choked, and 882,400 records had no verdict. A real link is as wide both ways.
+Our first story had large batches, and passed even with blind repeats put back, since the story's writer stops sending when it is far behind. It also took 17 s a seed. The present one failed 1 seed of 3 with them put back.
