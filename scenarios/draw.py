@@ -40,6 +40,7 @@ EVENTS: dict[str, tuple[list[str], dict[str, list[Any]]]] = {
     "slow_disk": (REPLICAS + ["group", "all"], {"delay": ["3ms", "200ms"]}),
     "disk_full": (REPLICAS + ["group"], {}),
     "slow_link": (PROCESSES, {"delay": ["3ms", "100ms"]}),
+    "narrow_link": (PROCESSES, {"width": [0.5, 1.5, 3.0]}),
     "cut": (PROCESSES, {"direction": ["in", "out"], "from": ["replicas", "gateways"]}),
     "replace": (["replica"], {}),
     "add_group": (["replica"], {}),

@@ -44,6 +44,7 @@ Faults::Faults(Cluster& cluster, Reach reach)
       strikes_.insert(strikes_.end(), 3, &Faults::harm_object);
     }
   }
+  if (!is_calm() && random_.one_in(3)) strikes_.insert(strikes_.end(), 3, &Faults::narrow_link);
   bad_time_server_ = !is_calm() && random_.one_in(4);
   if (bad_time_server_) strikes_.insert(strikes_.end(), 3, &Faults::jump_clock);
   if (cluster.has_directory()) {
@@ -107,6 +108,7 @@ void Faults::heal() {
   cluster_.bucket().weather = {};
   // Or what the blocks have held would queue behind an overload that is over.
   for (Process* process : cluster_.processes()) process->time_per_batch = {};
+  cluster_.fabric().widen_all();
   cluster_.fabric().lift_all();
   for (Process* process : cluster_.processes()) {
     process->clock_error = {};
@@ -278,6 +280,15 @@ void Faults::block_one_kind(Process& victim) {
   if (is_calm() || random_.one_in(3)) block.from = &draw_victim();
   if (is_calm() || !random_.one_in(4)) block.to = &victim;
   block_a_while(block);
+}
+
+// It lasts long, so that other faults meet it.
+void Faults::narrow_link(Process& victim) {
+  const double width = random_.pick({0.5, 1.2, 1.5, 3.0});
+  world_.note("{}'s link carries {} times its traffic", victim.name(), width);
+  cluster_.fabric().narrow(victim, width);
+  world_.after(random_.any_scale(50ms, 2s),
+               [this, &victim] { cluster_.fabric().narrow(victim, 0); });
 }
 
 void Faults::reset_connections(Process& victim) {

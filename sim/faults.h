@@ -60,6 +60,7 @@ class Faults {
   void isolate(Process& victim);
   void maroon_two(Process& victim);
   void block_one_kind(Process& victim);
+  void narrow_link(Process& victim);
   void reset_connections(Process& victim);
 
   // Of disks.

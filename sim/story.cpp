@@ -201,6 +201,8 @@ class Stage {
       target.job_time_max = line.duration(line.word());
     } else if (verb == "overload") {
       target.time_per_batch = line.duration(line.word());
+    } else if (verb == "narrow") {
+      cluster_.fabric().narrow(target, static_cast<double>(line.number(line.word(), "%")) / 100);
     } else if (verb == "far") {
       cluster_.fabric().weather.far[&target] = line.duration(line.word());
     } else if (verb == "own-site") {

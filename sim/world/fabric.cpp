@@ -11,6 +11,11 @@ namespace {
 // A sender's queue holds this many batches for an overloaded process, and drops what comes then.
 constexpr int queued_batches_max = 100;
 
+// Likewise for a narrow link.
+constexpr Duration uplink_queue_max = 2s;
+
+using Seconds = std::chrono::duration<double>;
+
 }  // namespace
 
 Peer Fabric::dial(Process& client, Peer server) {
@@ -69,9 +74,33 @@ Fabric::ActiveBlock* Fabric::block_on(const Packet& packet, const Message& messa
   return nullptr;
 }
 
+void Fabric::narrow(const Process& process, double width) {
+  const auto found = uplinks_.find(&process);
+  if (found == uplinks_.end()) return;
+  Uplink& link = found->second;
+  const Seconds used_for = world_.now() - link.used_since + 1ms;
+  link.bytes_per_second = width * link.sent_bytes / used_for.count();
+  link.free_at = std::min(link.free_at, width > 0 ? end_of_time : world_.now());
+}
+
+// Nothing if the link's queue is full.
+std::optional<Instant> Fabric::departure_of(const Packet& packet) {
+  const Instant now = world_.now();
+  if (packet.from == packet.to) return now;
+  Uplink& link = uplinks_.try_emplace(packet.from, Uplink{now}).first->second;
+  const auto bytes = static_cast<double>(packet.bytes.size());
+  link.sent_bytes += bytes;
+  if (link.bytes_per_second == 0) return now;
+  if (link.free_at > now + uplink_queue_max) return std::nullopt;
+  const auto takes = std::chrono::round<Duration>(Seconds(bytes / link.bytes_per_second));
+  return link.free_at = std::max(link.free_at, now) + std::min(takes, uplink_queue_max);
+}
+
 void Fabric::launch(const Packet& packet) {
   Random& random = world_.random();
-  Instant arrival = world_.now() + random.between(10us, weather.delay_max);
+  const std::optional<Instant> departure = departure_of(packet);
+  if (!departure) return;
+  Instant arrival = *departure + random.between(10us, weather.delay_max);
   if (packet.from->node() && packet.to->node()) arrival += weather.between_nodes;
   for (const Process* end : {packet.from, packet.to}) {
     if (const auto far = weather.far.find(end); far != weather.far.end()) arrival += far->second;

@@ -42,6 +42,11 @@ class Fabric {
   // Breaks the process's connections. Each client dials again, and is then a new peer.
   void disconnect(Process& process);
 
+  // All that the process sends then shares a link of `width` times its traffic so far. Zero ends
+  // that.
+  void narrow(const Process& process, double width);
+  void widen_all() { uplinks_.clear(); }
+
   BlockId block(Block block);
   void lift(BlockId id);
   void lift_all();
@@ -77,6 +82,14 @@ class Fabric {
     std::vector<Packet> held;
   };
 
+  struct Uplink {
+    Instant used_since;
+    double sent_bytes = 0;
+    double bytes_per_second = 0;  // Zero is unlimited.
+    Instant free_at = beginning_of_time;
+  };
+
+  std::optional<Instant> departure_of(const Packet& packet);
   Peer dial(Process& client, Peer server);
   ActiveBlock* block_on(const Packet& packet, const Message& message);
   void launch(const Packet& packet);
@@ -91,6 +104,7 @@ class Fabric {
   BlockId blocks_made_ = 0;
   std::map<std::pair<Process*, Process*>, Instant> last_arrival_;  // Looked up, never walked.
   std::set<const Process*> spoke_when_dead_;                       // Likewise.
+  std::map<const Process*, Uplink> uplinks_;                       // Likewise.
   std::vector<Tap> taps_;
 };
 

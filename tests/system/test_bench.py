@@ -78,6 +78,7 @@ def test_a_quiet_run_saves_and_reads_back_every_record(freezeframe: Program,
     ("slow_disk", 'delay = "100ms"'),
     ("disk_full", ""),
     ("slow_link", 'delay = "100ms"'),
+    ("narrow_link", "width = 0.3"),
     ("cut", ""),
     ("replace", ""),
 ])

@@ -6,22 +6,37 @@
 namespace freezeframe::bench {
 namespace {
 
-// A frontier must catch up at so many times real time.
-constexpr int catching_up_speed = 3;
+// A frontier must catch up at three times real time. On a narrow link, it must use half of what the
+// link has to spare.
+constexpr double spare_speed = 2;
 
-bool takes_out(Fault fault) {
-  return kills(fault) || fault == Fault::pause || fault == Fault::disk_full || fault == Fault::cut;
+double spare_speed_of(const Scenario& scenario) {
+  double least = spare_speed;
+  for (const Event& event : scenario.events) {
+    if (event.fault == Fault::narrow_link && event.width > 1)
+      least = std::min(least, (event.width - 1) / 2);
+  }
+  return least;
+}
+
+bool takes_out(const Event& event) {
+  const Fault fault = event.fault;
+  return kills(fault) || fault == Fault::pause || fault == Fault::disk_full ||
+         fault == Fault::cut || (fault == Fault::narrow_link && event.width <= 1);
 }
 
 }  // namespace
 
-Downtime::Downtime(const Scenario& scenario, std::span<const Strike> strikes) {
+Downtime::Downtime(const Scenario& scenario, std::span<const Strike> strikes)
+    : spare_speed_(spare_speed_of(scenario)) {
   std::map<Seat, Elapsed> out_until;
   for (const Strike& strike : strikes) {
     const Fault fault = scenario.events[strike.when.event].fault;
-    if (!takes_out(fault)) continue;
+    if (!takes_out(scenario.events[strike.when.event])) continue;
     const auto [event, from, until] = strike.when;
-    if (!strike.gateways.empty()) add(from, std::min(until, from + gateway_grace));
+    // A gateway behind a narrow link is not silent, so its grace does not run out.
+    if (!strike.gateways.empty())
+      add(from, fault == Fault::narrow_link ? until : std::min(until, from + gateway_grace));
     // A replica that has restarted has no vote until it has caught up.
     const Elapsed back = kills(fault) && until != forever ? until + recovery_allowed : until;
     for (const Seat& seat : strike.seats) {
@@ -38,7 +53,8 @@ Downtime::Downtime(const Scenario& scenario, std::span<const Strike> strikes) {
 
 void Downtime::add(Elapsed from, Elapsed until) {
   if (until <= from) return;
-  const Duration catching_up = until == forever ? 0s : (until - from) / (catching_up_speed - 1);
+  const Duration catching_up =
+      until == forever ? 0s : std::chrono::floor<Duration>((until - from) / spare_speed_);
   spans_.push_back({from, until + catching_up});
 }
 

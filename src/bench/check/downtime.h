@@ -30,6 +30,7 @@ class Downtime {
 
   void add(Elapsed from, Elapsed until);
 
+  double spare_speed_;       // By so much more than real time must a frontier move to catch up.
   std::vector<Span> spans_;  // In order of their starts.
 };
 

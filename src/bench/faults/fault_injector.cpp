@@ -193,6 +193,10 @@ void FaultInjector::flip_switches(const Event& event, ProcessIndex process, int 
   Switches& switches = stage_.local.switches(process);
   if (event.fault == Fault::slow_disk) switches.sync_delay_ns += sign * event.delay.count();
   if (event.fault == Fault::slow_link) switches.link_delay_ns += sign * event.delay.count();
+  if (event.fault == Fault::narrow_link) {
+    if (sign > 0) switches.link_width = event.width;
+    switches.narrowings += sign;
+  }
   if (event.fault == Fault::clock_step) switches.clock_offset_ns += sign * event.by.count();
   if (event.fault == Fault::disk_full) switches.disk_full += sign;
   if (event.fault == Fault::cut) {

@@ -23,6 +23,8 @@ struct Switches {
   std::atomic<std::int64_t> clock_offset_ns;
   std::atomic<std::int64_t> sync_delay_ns;
   std::atomic<std::int64_t> link_delay_ns;
+  std::atomic<int> narrowings;
+  std::atomic<double> link_width;  // Of the latest of those.
   std::array<std::atomic<int>, party_count> deaf_to;
   std::array<std::atomic<int>, party_count> mute_to;
   std::atomic<int> disk_full;
@@ -41,6 +43,7 @@ class FaultSwitches {
     bool power = false;
     bool clock = false;
     bool rewrite = false;
+    bool narrow = false;
   };
 
   static Result<FaultSwitches> create(const std::filesystem::path& file, ProcessIndex processes,

@@ -1,8 +1,8 @@
 #include "bench/faults/faulty_link.h"
 
-#include <deque>
 #include <set>
 
+#include "bench/faults/link_queue.h"
 #include "runtime/clock.h"
 #include "wire/collector_id.h"
 #include "wire/message.h"
@@ -19,23 +19,25 @@ bool is_from_a_writer(const Message& message) {
 
 class FaultyLink : public Interposer {
  public:
-  FaultyLink(Switches& switches, std::optional<NodeId> self)
-      : switches_(switches), self_(self), tracer_(switches.trace) {}
+  FaultyLink(Switches& switches, std::optional<NodeId> self, bool may_narrow)
+      : switches_(switches), self_(self), may_narrow_(may_narrow), tracer_(switches.trace) {}
 
   void send(Peer to, const Message& message) override {
     tracer_.on_sent(message);
     if (is_self(to)) return network->send(to, message);
     if (switches_.mute_to.at(raw(party_of(to))) > 0) return;
-    if (delay() == 0ns && outgoing_.empty()) return network->send(to, message);
-    outgoing_.push_back({steady_now() + delay(), to, message});
+    if (may_narrow_ && width() == 0) outgoing_.count(message, steady_now());
+    if (is_sound() && outgoing_.empty()) return network->send(to, message);
+    outgoing_.push(to, message, steady_now() + delay());
   }
 
   void on_message(Peer from, Message&& message, Now now) override {
     if (is_self(from)) return machine->on_message(from, std::move(message), now);
     if (!is_node(from) && is_from_a_writer(message)) gateways_.insert(from);
     if (switches_.deaf_to.at(raw(party_of(from))) > 0) return;
-    if (delay() == 0ns && incoming_.empty()) return deliver(from, std::move(message), now);
-    incoming_.push_back({now.steady + delay(), from, std::move(message)});
+    if (may_narrow_ && width() == 0) incoming_.count(message, now.steady);
+    if (is_sound() && incoming_.empty()) return deliver(from, std::move(message), now);
+    incoming_.push(from, std::move(message), now.steady + delay());
   }
 
   void on_disconnect(Peer peer, Now now) override {
@@ -45,27 +47,19 @@ class FaultyLink : public Interposer {
   }
 
   Uptime on_turn(Now now) override {
-    for (; due_of(incoming_) <= now.steady; incoming_.pop_front()) {
-      deliver(incoming_.front().peer, std::move(incoming_.front().message), now);
+    while (incoming_.next_at() <= now.steady) {
+      auto [from, message] = incoming_.pop(bytes_per_second());
+      deliver(from, std::move(message), now);
     }
     const Uptime next_turn = machine->on_turn(now);
-    for (; due_of(outgoing_) <= now.steady; outgoing_.pop_front()) {
-      network->send(outgoing_.front().peer, outgoing_.front().message);
+    while (outgoing_.next_at() <= now.steady) {
+      const auto [to, message] = outgoing_.pop(bytes_per_second());
+      network->send(to, message);
     }
-    return std::min({next_turn, due_of(incoming_), due_of(outgoing_)});
+    return std::min({next_turn, incoming_.next_at(), outgoing_.next_at()});
   }
 
  private:
-  struct Delayed {
-    Uptime due;
-    Peer peer;
-    Message message;
-  };
-
-  static Uptime due_of(const std::deque<Delayed>& queue) {
-    return queue.empty() ? never : queue.front().due;
-  }
-
   void deliver(Peer from, Message&& message, Now now) {
     tracer_.on_received(message);
     machine->on_message(from, std::move(message), now);
@@ -73,6 +67,11 @@ class FaultyLink : public Interposer {
 
   bool is_self(Peer peer) const { return self_ && peer == peer_of(*self_); }
   Duration delay() const { return Duration{switches_.link_delay_ns}; }
+  double width() const { return switches_.narrowings > 0 ? switches_.link_width.load() : 0; }
+  double bytes_per_second() const {
+    return width() * std::max(incoming_.normal_traffic(), outgoing_.normal_traffic());
+  }
+  bool is_sound() const { return delay() == 0ns && width() == 0; }
 
   Party party_of(Peer peer) const {
     if (is_node(peer) && !is_collector(node_of(peer))) return Party::replica;
@@ -81,16 +80,18 @@ class FaultyLink : public Interposer {
 
   const Switches& switches_;
   std::optional<NodeId> self_;
+  bool may_narrow_;
   Tracer tracer_;
   std::set<Peer> gateways_;
-  std::deque<Delayed> incoming_;
-  std::deque<Delayed> outgoing_;
+  LinkQueue incoming_;
+  LinkQueue outgoing_;
 };
 
 }  // namespace
 
-std::unique_ptr<Interposer> make_faulty_link(Switches& switches, std::optional<NodeId> self) {
-  return std::make_unique<FaultyLink>(switches, self);
+std::unique_ptr<Interposer> make_faulty_link(Switches& switches, std::optional<NodeId> self,
+                                             bool may_narrow) {
+  return std::make_unique<FaultyLink>(switches, self, may_narrow);
 }
 
 }  // namespace freezeframe::bench

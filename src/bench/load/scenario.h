@@ -112,6 +112,7 @@ enum class Fault : std::uint8_t {
   slow_disk,
   disk_full,
   slow_link,
+  narrow_link,
   cut,
   replace,
   add_group,
@@ -143,6 +144,7 @@ struct Event {
   Duration period = 20ms;
   Duration age = 1s;
   Duration delay = 20ms;
+  double width = 1.5;
   Direction direction = Direction::both;
   Counterpart from = Counterpart::all;
   Duration by = 10ms;

@@ -20,8 +20,8 @@ namespace {
 // In the order of their enums.
 constexpr auto fault_names = std::to_array<std::string_view>(
     {"pause", "stutter", "kill", "power_loss", "wipe", "old_disk", "corrupt", "slow_disk",
-     "disk_full", "slow_link", "cut", "replace", "add_group", "clock_step", "clock_unlock", "burst",
-     "hold"});
+     "disk_full", "slow_link", "narrow_link", "cut", "replace", "add_group", "clock_step",
+     "clock_unlock", "burst", "hold"});
 constexpr auto target_names =
     std::to_array<std::string_view>({"replica", "group", "rack", "gateway", "all", "collector"});
 
@@ -279,6 +279,8 @@ void read_event(Keys& keys, Event& event) {
     case Fault::slow_disk:
     case Fault::slow_link:
       return keys.get("delay", event.delay, not_negative);
+    case Fault::narrow_link:
+      return keys.get("width", event.width, {1e-2, 1e4});
     case Fault::cut:
       keys.choose("direction", event.direction, {"both", "in", "out"});
       return keys.choose("from", event.from, {"all", "replicas", "gateways"});

@@ -77,6 +77,7 @@ bool may_strand_records(const Scenario& scenario) {
   std::size_t lasting = 0;
   for (const Occurrence& occurrence : scenario.occurrences()) {
     const Event& event = scenario.events[occurrence.event];
+    if (event.fault == Fault::narrow_link && event.width > 1) continue;
     const bool ends = occurrence.until < scenario.end();
     if ((event.target == Target::gateway || event.target == Target::all) && !ends) return true;
     if (event.target >= Target::collector) continue;

@@ -71,7 +71,8 @@ FaultSwitches::Needs hooks_needed(const Scenario& scenario, HostPlace berth) {
           .power = power,
           .clock = berth.remote || scenario.has(Fault::clock_step) || offset.least != 0ns ||
                    offset.most != 0ns,
-          .rewrite = scenario.cluster.rewrite};
+          .rewrite = scenario.cluster.rewrite,
+          .narrow = scenario.has(Fault::narrow_link)};
 }
 
 }  // namespace

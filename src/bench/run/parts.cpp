@@ -37,7 +37,9 @@ void await_power_loss(Switches& switches, FaultyDisk& disk) {
 Hooks link_and_clock_hooks(const FaultSwitches& board, ProcessIndex process,
                            std::optional<NodeId> node) {
   Switches& switches = board[process];
-  Hooks hooks{.network = [&switches, node] { return make_faulty_link(switches, node); }};
+  Hooks hooks{.network = [&switches, node, narrow = board.needs().narrow] {
+    return make_faulty_link(switches, node, narrow);
+  }};
   if (switches.cpu.load()) hooks.cpu = [&switches] { return switches.cpu.load().value_or(0); };
   if (board.needs().clock) {
     hooks.wall_clock = [&switches, clock = board.true_clock()](Instant /*own*/) {

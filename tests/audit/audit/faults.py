@@ -308,7 +308,8 @@ OUTAGES: list[Fault] = [
     cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
     clock_faults.step_clocks_in_turn, clock_faults.start_group_with_wrong_clocks,
     clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time,
-    pair_faults.start_gateway_with_wrong_clock, corrections.step_every_clock]
+    pair_faults.start_gateway_with_wrong_clock, corrections.step_every_clock,
+    pair_faults.stall_behind_narrow_links]
 
 KEEPING: list[Callable[[ClientScene], None]] = [
     retention_faults.add_hold, retention_faults.hold_what_is_expiring, retention_faults.drop_hold,
@@ -373,7 +374,8 @@ def possible_faults(site: Site) -> list[Fault]:
         faults += [fill_disk, fill_disks, pair_faults.fill_spools]
     if site.isolated and shutil.which("nft"):
         faults += [cut_links] * 3 + [leave_replica_behind, cut_off_replica]
-        faults += [pair_faults.deafen_gateways, pair_faults.cut_off_gateway]
+        faults += [pair_faults.deafen_gateways, pair_faults.cut_off_gateway,
+                   pair_faults.stall_behind_narrow_links]
     if is_release_one(site.programs[GATEWAYS[-1]]):  # It did not promise to keep all it hears.
         return [each for each in faults if each.__module__ != pair_faults.__name__]
     return faults

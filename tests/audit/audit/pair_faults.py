@@ -203,6 +203,19 @@ def deafen_gateways(scene: Scene) -> None:
         time.sleep(3)
 
 
+def stall_behind_narrow_links(scene: Scene) -> None:
+    """The gateways' links have little to spare, so the backlog of an outage queues on them."""
+    site, pair = scene.site, scene.fleet.pair
+    with pair.turn(), pair.failing(GATEWAYS, lingers=True), contextlib.ExitStack() as links:
+        normal = max(1, sum(site.megabits_sent(host) for host in GATEWAYS))
+        width = scene.draw.choice([1.3, 1.5, 3])
+        for host in GATEWAYS:
+            links.enter_context(site.throttled(host, width * normal))
+        with paused(scene, site.nodes):
+            scene.lasts(f"the nodes are paused, behind links of {width} times {normal:.1f} Mbit/s")
+        time.sleep(4)
+
+
 def cut_off_gateway(scene: Scene) -> None:
     """It comes back over a thin link, so late records are on their way while pictures go on."""
     nodes, gateway = scene.site.nodes, scene.draw.randrange(len(GATEWAYS))

@@ -327,14 +327,23 @@ class Site(Client):
             shell(f"{self._enter(host)} nft delete table {table}")
 
     @contextlib.contextmanager
-    def throttled(self, host: str, megabits: int) -> Iterator[None]:
+    def throttled(self, host: str, megabits: float) -> Iterator[None]:
         """Caps what it sends each second."""
-        shell(f"{self._enter(host)} tc qdisc add dev wire root tbf rate {megabits}mbit "
+        shell(f"{self._enter(host)} tc qdisc add dev wire root tbf rate {megabits:.3f}mbit "
               "burst 4k latency 400ms")
         try:
             yield
         finally:
             shell(f"{self._enter(host)} tc qdisc delete dev wire root")
+
+    def megabits_sent(self, host: str) -> float:
+        """In the next second."""
+        def so_far() -> int:
+            shown = subprocess.check_output(["ip", "-n", host, "-j", "-s", "link", "show", "wire"])
+            return int(json.loads(shown)[0]["stats64"]["tx"]["bytes"])
+        before = so_far()
+        time.sleep(1)
+        return (so_far() - before) * 8 / 1e6
 
     def close(self) -> None:
         for node in *self.nodes, *self.collectors:
