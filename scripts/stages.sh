@@ -25,15 +25,32 @@ logged_stage() {
   tail -n 1 "$logs/$1.log"
 }
 
-# idle CORES COMMAND...: it runs on only so many cores, in the time that nothing else wants.
+# divide_cores PERCENT: so many of the cores are for `idle` commands from now on, also for those that
+# run already. The rest are for `real_time` commands, which get all if the rest are under four.
+divide_cores() {
+  local all each process
+  read -ra all < <(/usr/bin/python3 -c "import os; print(*sorted(os.sched_getaffinity(0)))")
+  local left=$((${#all[@]} * (100 - $1) / 100))
+  (IFS=, && echo "${all[*]:left}") >"$logs/idle-cores"
+  ((left >= 4)) || left=${#all[@]}
+  (IFS=, && echo "${all[*]:0:left}") >"$logs/real-time-cores"
+  for each in "$logs"/*.session; do
+    [[ -e $each ]] || continue
+    for process in $(pgrep -s "$(basename "$each" .session)"); do
+      taskset -acp "$(<"$logs/idle-cores")" "$process" >/dev/null 2>&1 || true # It may have ended.
+    done
+  done
+}
+
+real_time() { taskset -c "$(<"$logs/real-time-cores")" "$@"; }
+
+# idle COMMAND...: it runs on its share of the cores, in the time that nothing else wants.
 # Idle priority alone is not enough. Once every core is busy, Linux stops looking for a better one
 # for a thread that wakes, and the tests' processes pile up on a few. It may also share the cores
 # out by session first, and each node has its own. So the command gets one too, of the least weight.
 idle() {
-  local cores
-  cores=$(/usr/bin/python3 -c "import os; print(*sorted(os.sched_getaffinity(0))[-$1:], sep=',')")
-  setsid taskset -c "$cores" chrt --idle 0 \
-    sh -c '{ echo 19 >/proc/self/autogroup; } 2>/dev/null; exec "$@"' sh "${@:2}" &
+  setsid taskset -c "$(<"$logs/idle-cores")" chrt --idle 0 \
+    sh -c '{ echo 19 >/proc/self/autogroup; } 2>/dev/null; exec "$@"' sh "$@" &
   local session=$! status=0
   touch "$logs/$session.session"
   wait $session || status=$?
@@ -41,15 +58,11 @@ idle() {
   return $status
 }
 
-# Once no test needs the other cores, the idle commands that still run may have them too.
-widen_idle_commands() {
-  local cores each process
-  cores=$(taskset -cp $$ | sed 's/.* //')
-  for each in "$logs"/*.session; do
-    [[ -e $each ]] || continue
-    for process in $(pgrep -s "$(basename "$each" .session)"); do
-      taskset -acp "$cores" "$process" >/dev/null 2>&1 || true # It may have ended.
-    done
+# all_passed PREFIX: whether every stage whose name starts so has ended, and has passed.
+all_passed() {
+  local log
+  for log in "$logs/$1"*.log; do
+    [[ -e $log && $(tail -n 1 "$log") == *"=== $1"*": passed in "* ]] || return 1
   done
 }
 
