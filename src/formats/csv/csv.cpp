@@ -315,6 +315,7 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
   std::vector<std::uint32_t> every_row(sensors.empty() ? all.size() : 0);
   std::iota(every_row.begin(), every_row.end(), 0);
   std::vector<std::span<const std::uint32_t>> rows_of_sensors;
+  rows_of_sensors.reserve(sensors.size() + 1);
   for (const SensorRows& sensor : sensors) rows_of_sensors.emplace_back(sensor.rows);
   if (sensors.empty()) rows_of_sensors.emplace_back(every_row);
   if (times->reads_fractions() && !options.fraction_digits)
