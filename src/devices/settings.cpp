@@ -142,6 +142,7 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   if (frame != 2 && frame != 3) return fail_at(table.get("cfg")->source(), R"("cfg" is 2 or 3)");
   if (table.contains("cfg")) device.asks_for = frame == 3 ? Asking::config3 : Asking::config2;
   if (const auto every = TRY(parsed<Duration>(table, "cfg_every", parse_span))) {
+    using namespace std::chrono_literals;
     const toml::source_region& place = table.get("cfg_every")->source();
     if (!device.address) return fail_at(place, R"(only a device with an "address" can be asked)");
     if (*every != 0s && (*every < 1s || *every > 24h))

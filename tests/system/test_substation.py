@@ -126,6 +126,24 @@ def test_namesakes_keep_their_own_sensors_through_a_restart(isolated: Cluster,
     assert (sorted(found), sorted(found.values())) == (["MU", "MU~2"], [(1, 1), (2, 2)])
 
 
+def test_a_stream_that_changes_its_channels_follows_only_its_own_sensor(isolated: Cluster,
+                                                                        bus: Publisher) -> None:
+    def follows() -> dict[str, str | None]:
+        return {name: each["tags"].get("follows_sensor")
+                for name, each in sensors(isolated).items()}
+
+    def report(count: int) -> list[bytes]:
+        return [sampled(sample(count, revision=len(values), values=values), sender=sender)
+                for sender, values in units.items()]
+
+    units = {1: [1] * 8}
+    bus.report = report
+    Gateway(isolated, SAMPLES + "rate = 4000")
+    for count, units in enumerate([units, {1: [1] * 8, 2: [2] * 8}, {1: [1] * 8, 2: [2] * 4}], 1):
+        eventually(lambda: len(follows()) == count)
+    assert follows() == {"MU": None, "MU~2": None, "MU~3": "1"}
+
+
 def test_a_unit_with_no_clock_is_corrected_and_not_rejected(isolated: Cluster,
                                                             bus: Publisher) -> None:
     bus.report = lambda count: [sampled(sample((count + 1600) % RATE, synch=0))]

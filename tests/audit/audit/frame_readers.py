@@ -84,7 +84,7 @@ class FrameReaders:
         self._old = is_release_one(client.program)
         self._client, self._began = client, began
         self._package = client.package()
-        self._store = self._package.connect(client.cluster_file)
+        self._store = client.connect_to_time_reads()
         self._alike: dict[str, Array] = {}
 
     def run(self, seed: int, rate: int, stopping: Flag) -> FrameRecord:

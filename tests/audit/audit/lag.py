@@ -28,7 +28,7 @@ IN_STEP = [PMUS, ARRAYS]  # While their writers are well, these need not wait ou
 
 def time_pictures(client: Client, datasets: list[str], period_s: float, stopping: Flag) -> Lags:
     freezeframe = client.package()
-    store = freezeframe.connect(client.cluster_file)
+    store = client.connect_to_time_reads()
     lags = Lags()
 
     def ask(dataset: str, at: int) -> bool:

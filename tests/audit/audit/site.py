@@ -100,6 +100,12 @@ class Client:
             sys.path.insert(0, folder)
         return importlib.import_module("freezeframe")
 
+    def connect_to_time_reads(self) -> Any:
+        """A store whose reads make no further requests for warnings, as none did before 0.9."""
+        package = self.package()
+        quiet = {"warn": False} if hasattr(package, "DataWarning") else {}
+        return package.connect(self.cluster_file, **quiet)
+
     def note(self, what: str) -> None:
         with open(self.folder / "events.log", "a") as events:
             print(time.time_ns(), time.strftime("%T"), what, file=events)
