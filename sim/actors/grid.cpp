@@ -266,6 +266,11 @@ void Grid::report(Device& device) {
   const bool wild = device.flags == 0 && device.timing.clock != ClockKind::tracked &&
                     !device.timing.rising && random_.one_in(10 * mishap_odds_);
   if (wild) sample.time += random_.between(80ms, random_.one_in(3) ? 600ms : 140ms);
+  // Keys are made in order, but their times may go back, or repeat.
+  const bool falls = is_automatic(key) && !wild && random_.one_in(8);
+  const SensorTime last_time = std::exchange(device.last_time, wild ? SensorTime{} : sample.time);
+  if (falls && last_time > sample.time - 2 * device.period)
+    sample.time = last_time - random_.pick({0, 1}) * random_.between(0ms, device.period);
   sample.stamped_by_own_time = device.flags != flag::untimed;
   sample.may_be_late = device.flags != flag::untimed;
   sample.may_be_corrected = device.clock_offset != 0ns;
@@ -273,7 +278,7 @@ void Grid::report(Device& device) {
   sample.causes = std::move(causes);
   sample.taken = now;
   send(device, sample);
-  sample.on_time &= !wild && !(is_early && device.promises_rate);
+  sample.on_time &= !wild && !falls && !(is_early && device.promises_rate);
   if (random_.one_in(2 * mishap_odds_)) retry_later(device, sample);
 }
 

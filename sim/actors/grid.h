@@ -43,6 +43,7 @@ class Grid final : public Workload {
     const Sample* measured_by = nullptr;      // The last of the first spell.
     Instant idles_until = beginning_of_time;  // From soon after the start.
     Substation* overheard_by = nullptr;       // A gateway with another slot.
+    SensorTime last_time;
     Keys keys = Keys::counted;
     std::uint32_t session = 1;
   };

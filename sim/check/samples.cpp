@@ -64,6 +64,7 @@ void Samples::check_stamp(const Record& record, Instant now) {
   REQUIRE(record.stamp.instant <= now + max_skew + gateway_error_max ||
               rules_.had_several_wild_clocks(),
           "P9: {} is stamped {}, at {}", show(record.key), show(record.stamp.instant), show(now));
+  check_lift(record);
   if (is_automatic(record.key)) return;
   const auto added = stamps_.emplace(record.key, record.stamp).first;
   const auto check_order = [](const auto& low, const auto& high) {
@@ -73,6 +74,18 @@ void Samples::check_stamp(const Record& record, Instant now) {
   };
   if (added != stamps_.begin()) check_order(*std::prev(added), *added);
   if (std::next(added) != stamps_.end()) check_order(*added, *std::next(added));
+}
+
+// Only a cause lifts a timed record with an automatic key: its own, or that of an older record.
+void Samples::check_lift(const Record& record) {
+  if ((record.flags & flag::lifted) == 0) return;
+  const auto [lift, is_first] =
+      least_lifted_.try_emplace({record.key.sensor, record.stamp.instant}, record.time);
+  const bool follows_a_lift = !is_first && lift->second <= record.time;
+  lift->second = std::min(lift->second, record.time);
+  if (!is_automatic(record.key) || (record.flags & flag::untimed) != 0) return;
+  REQUIRE(follows_a_lift || !at(record.key).causes.empty(), "{} is lifted by its automatic key",
+          describe(at(record.key)));
 }
 
 // Two gateways that differ on how a record came may log it at once, each for its own reason.
@@ -129,6 +142,8 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
   const Key key = record.key;
   const Sample& sample = at(key);
   check_not_early(sample, reason);
+  REQUIRE(reason != Verdict::out_of_order || !is_automatic(key),
+          "{} has an automatic key, and is out_of_order", show(key));
   REQUIRE(may_be_logged_as(sample, reason), "{} has two verdicts: {}, then {}", show(key),
           name_of(truth_.find(key)->verdict), name_of(reason));
   if (sample.told) check_told(sample, *sample.told);

@@ -87,6 +87,7 @@ class Samples {
   void check_told(const Sample& sample, Verdict verdict) const;
   void check_unknown(const Sample& sample, Instant now) const;
   void check_stamp(const Record& record, Instant now);
+  void check_lift(const Record& record);
   void check_not_early(const Sample& sample, Verdict verdict) const;
   void check_saved(const Record& record) const;
   void check_rejected(const Record& record, Verdict reason);
@@ -98,6 +99,8 @@ class Samples {
   std::vector<Key> rejected_effects_;  // Those with no cause that had expired or lapsed.
   std::map<SensorId, Instant> lapsed_at_;
   std::map<Key, Stamp> stamps_;  // Of saved records that are of a count.
+  // The earliest time of a sensor's records that were lifted to an instant.
+  std::map<std::pair<SensorId, Instant>, SensorTime> least_lifted_;
   bool any_wrong_clock_ = false;
 };
 

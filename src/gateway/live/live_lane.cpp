@@ -238,13 +238,12 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
   Stamper& stamper = sensors.stamper(index);
   const bool timed = !is_untimed(offer.flags);
   const std::optional<Stamp> stamp =
-      stamper.place(offer.key, base, timed, std::max(Stamp{base}, least),
-                    bool(context_.setup.options.session_of));
+      stamper.place(offer.key, base, timed, std::max(Stamp{base}, least));
   if (!stamp) return reject(index, offer, base, Verdict::out_of_order);
   Hot& hot = sensors.hot(index);
   const std::uint32_t lifted = *stamp > Stamp{base} ? flag::lifted : 0;
   group_.drafts.open().save(offer, offer.flags | lifted, *stamp, hot.layout, hot.latest, hot.run);
-  stamper.forget_gaps(seal);
+  stamper.forget_through(seal);
   // A device's frame that is numbered by its time is not evenly spaced.
   const bool uneven = context_.setup.options.session_of && is_automatic(offer.key);
   if (sensors[index].rising && sensors.clock(index).steady() && !uneven &&

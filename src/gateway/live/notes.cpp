@@ -86,6 +86,8 @@ bool inherit_recent(Sensors& sensors, const Tails& tails) {
       if (!index || sensors[*index].claim != SensorState::Claim::loading) continue;
       const Record record = page[row];
       sensors.stamper(*index).inherit(record.key, record.stamp);
+      if ((record.flags & (flag::lifted | flag::untimed)) == flag::lifted)
+        sensors.stamper(*index).note_lift(instant_of(record.time), record.stamp);
     }
   }
   return true;

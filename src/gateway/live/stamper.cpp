@@ -8,7 +8,7 @@ namespace freezeframe::gateway {
 namespace {
 
 // A second of records at 1,000 a second with every other one overtaken. Past it the oldest is
-// dropped, and a record from it is `out_of_order`.
+// dropped, and a record from it is `out_of_order`. As many lifts are kept.
 constexpr std::size_t gaps_max = 512;
 
 }  // namespace
@@ -39,13 +39,35 @@ std::uint64_t Stamper::next_seq_in_count_of(const Key& key) const {
   return count != nullptr ? count->greatest.seq + 1 : 0;
 }
 
-Stamp Stamper::last_through_session(std::uint32_t session, bool with_automatic) const {
+// Of its counted records.
+Stamp Stamper::last_through_session(std::uint32_t session) const {
+  if (session >= session_ && !is_automatic(latest({}))) return stamp_;
   Stamp last{beginning_of_time};
   for (const Count& count : others_.kept) {
-    if (count.greatest.session <= session && (with_automatic || !is_automatic(count.greatest)))
+    if (count.greatest.session <= session && !is_automatic(count.greatest))
       last = std::max(last, count.last);
   }
   return last;
+}
+
+// A record must follow an older one that a cause has lifted past its time, or pictures would show
+// the older value. A count keeps that order by itself.
+Stamp Stamper::last_lift_through(Instant base) const {
+  Stamp last{beginning_of_time};
+  if (seen_.greatest_automatic() == 0) return last;
+  for (const Lift& lift : lifts_) {
+    if (lift.base <= base) last = std::max(last, lift.stamp);
+  }
+  return last;
+}
+
+void Stamper::note_lift(Instant base, Stamp stamp) {
+  if (!lifts_.empty() && lifts_.back().stamp.instant == stamp.instant &&
+      lifts_.back().stamp <= stamp) {
+    lifts_.pop_back();
+  }
+  if (lifts_.size() >= gaps_max) lifts_.erase(lifts_.begin());
+  lifts_.push_back({base, stamp});
 }
 
 // The first that does not end below the key.
@@ -65,20 +87,17 @@ bool Stamper::is_in_gap(const Key& key, Instant seal) const {
   return gap != gaps_.end() && gap->above.instant > seal;
 }
 
-std::optional<Stamp> Stamper::place(const Key& key, Instant base, bool timed, Stamp least,
-                                    bool keyed_by_time) {
+std::optional<Stamp> Stamper::place(const Key& key, Instant base, bool timed, Stamp least) {
   pass(key);
   if (!is_ahead(key)) return fill_gap(key, base, least);
   const bool counted = !is_automatic(key);
-  const bool lower =
-      timed && counted && (key.session < session_ || (keyed_by_time && is_automatic(latest({}))));
-  Stamp below = lower ? last_through_session(key.session, !keyed_by_time) : stamp_;
-  if (keyed_by_time && !counted && base < below.instant) below = {beginning_of_time};
+  Stamp below = timed ? last_lift_through(base) : stamp_;
+  if (timed && counted) below = std::max(below, last_through_session(key.session));
   const std::uint64_t next = counted ? next_seq_in_count_of(key) : key.seq;
   const Stamp stamp = least > below ? least : successor_of(below, next > 0 ? key.seq - next : 0);
   if (key.seq > next)
-    open_gap({key.session, next, key.seq - 1, below, stamp,
-              keyed_by_time ? std::min(base_, below.instant) : base_});
+    open_gap({key.session, next, key.seq - 1, below, stamp, std::min(base_, below.instant)});
+  if (stamp > Stamp{base} && (timed || stamp == least)) note_lift(base, stamp);
   note_saved(key, base, stamp);
   return stamp;
 }
@@ -123,11 +142,13 @@ std::optional<Stamp> Stamper::fill_gap(const Key& key, Instant base, Stamp least
   return stamp;
 }
 
-void Stamper::forget_gaps(Instant seal) {
+void Stamper::forget_through(Instant seal) {
   // Stamps rise with keys, so the gaps that are passed come first. Any other goes later.
   const auto open =
       std::ranges::find_if(gaps_, [&](const Gap& gap) { return gap.above.instant > seal; });
   gaps_.erase(gaps_.begin(), open);
+  const auto is_open = [&](const Lift& lift) { return lift.stamp.instant > seal; };
+  lifts_.erase(lifts_.begin(), std::ranges::find_if(lifts_, is_open));
 }
 
 std::optional<Stamper::Tip> Stamper::tip() const {

@@ -33,16 +33,15 @@ class Stamper {
 
   // Gives the key its verdict: the least stamp from `least` on that is above the sensor's records
   // of lower number, or nothing if that is not below those of higher number in its session. One
-  // with no time of its own is above those of every other session too.
-  // Where keys follow from times, an automatic one says nothing of its order among the others.
-  std::optional<Stamp> place(const Key& key, Instant base, bool timed, Stamp least,
-                             bool keyed_by_time = false);
+  // with no time of its own is above all the sensor's records.
+  // An automatic key says nothing of a timed record's order, so there the times decide.
+  std::optional<Stamp> place(const Key& key, Instant base, bool timed, Stamp least);
 
   // The key got its verdict without being placed.
   void pass(const Key& key) { seen_.add(key); }
 
-  // Forgets the gaps that the seal has passed.
-  void forget_gaps(Instant seal);
+  // Forgets the gaps and lifts that the seal has passed.
+  void forget_through(Instant seal);
 
   // The base time up to which the sensor has reported without a gap.
   Instant reported() const { return gaps_.empty() ? base_ : gaps_.front().base_below; }
@@ -61,6 +60,9 @@ class Stamper {
   void inherit(const Key& key, Stamp stamp);
   void inherit(const SensorTail& tail);
 
+  // A saved record was lifted from this base time.
+  void note_lift(Instant base, Stamp stamp);
+
   // What a later writer needs to know.
   SensorTail tail(SensorId sensor) const;
 
@@ -75,12 +77,19 @@ class Stamper {
     Instant base_below;
   };
 
+  // The last record that was lifted to an instant.
+  struct Lift {
+    Instant base;
+    Stamp stamp;
+  };
+
   Key latest(SensorId sensor) const { return {sensor, session_, seq_}; }
   std::vector<Gap>::const_iterator gap_of(const Key& key) const;
   bool continues(const Key& key) const;
   bool is_ahead_in_another_count(const Key& key) const;
   std::uint64_t next_seq_in_count_of(const Key& key) const;
-  Stamp last_through_session(std::uint32_t session, bool with_automatic) const;
+  Stamp last_through_session(std::uint32_t session) const;
+  Stamp last_lift_through(Instant base) const;
   std::vector<Gap>::const_iterator gap_from(const Key& key) const;
   void open_gap(const Gap& gap);
   std::optional<Stamp> fill_gap(const Key& key, Instant base, Stamp least);
@@ -94,7 +103,8 @@ class Stamper {
   bool any_saved_ = false;
 
   std::vector<Gap> gaps_;  // By key.
-  Counts others_;          // It may also have an earlier state of the latest record's count.
+  std::vector<Lift> lifts_;
+  Counts others_;  // It may also have an earlier state of the latest record's count.
   SeenKeys seen_;
 };
 

@@ -48,7 +48,10 @@ void add_count(SensorTails& tails, SensorTails::Keys& keys, const Count& added, 
     return;
   }
   const bool one_count = is_of_one_count(added.greatest, latest);
-  if (!one_count || is_latest != (added.greatest > latest)) [[unlikely]] {
+  // An automatic key that is stamped before the latest may be above a key that is stamped between.
+  const bool in_order =
+      is_latest ? added.greatest > latest : added.greatest <= latest && !is_automatic(latest);
+  if (!one_count || !in_order) [[unlikely]] {
     std::size_t guess = 0;
     find_or_add(tails.others, keys.sensor, guess).add(is_latest ? keys.count() : added, horizon);
   }
