@@ -39,6 +39,7 @@ Log::Log(Folder folder, Jobs& jobs, std::size_t segment_bytes, RecoveredLog& rec
 
 EntryPlace Log::append(LogEntry entry) {
   if (vote_is_stale_) queue_vote();
+  if (capacity_ == 0) resume_segment();
   if (offset_ >= capacity_ && may_end_segment()) start_segment();
   witnessed_ = synced_ordinal_;
   if (std::holds_alternative<BatchEntry>(entry)) batches_end_ = next_ordinal_ + 1;
@@ -130,6 +131,13 @@ std::size_t Log::segment_size() const {
 std::shared_ptr<Segment> Log::name_segment() {
   const std::string name = fmt::format("{}{:06}", segment_prefix, next_file_++);
   return std::make_shared<Segment>(Segment{folder_->path_of(name), nullptr});
+}
+
+// Each segment holds a file open, so a start must not add one.
+void Log::resume_segment() {
+  if (segments_.empty() || segments_.back().resume_at == 0) return;
+  offset_ = segments_.back().resume_at;
+  capacity_ = segment_size();
 }
 
 // Each further segment in a flush is one more sync, and one that is no spare is another. A slow

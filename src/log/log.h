@@ -60,6 +60,7 @@ class Log {
   static Result<> perform(const Folder& folder, const std::vector<Write>& writes);
 
   void queue_vote();
+  void resume_segment();
   bool may_end_segment() const;
   void start_segment();
   void prepare_spare();
@@ -80,7 +81,7 @@ class Log {
   std::uint64_t next_file_;
   std::uint64_t released_ = 0;
   std::uint64_t offset_ = 0;      // In the last segment.
-  std::uint64_t capacity_ = 0;    // Of the last segment. Zero, at first, starts a new one.
+  std::uint64_t capacity_ = 0;    // Of the last segment. Zero until the first entry.
   bool spare_requested_ = false;  // For the last segment.
   bool preparing_spare_ = false;
   bool keeps_spares_ = true;

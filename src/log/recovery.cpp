@@ -22,6 +22,8 @@ class Recovery {
     std::ranges::sort(log_.entries, {}, [](const auto& entry) { return entry.place.ordinal; });
     std::ranges::sort(log_.segments, {}, &SegmentUse::end_ordinal);
     judge_holes();
+    // Damage may be a bad place on the disk, so the log then goes on in another file.
+    if (log_.vote_changed && !log_.segments.empty()) log_.segments.back().resume_at = 0;
     if (!names.empty()) TRY(sync());
     return std::move(log_);
   }
@@ -70,6 +72,7 @@ class Recovery {
                             {use.segment, frame.ordinal, static_cast<std::uint32_t>(frame.offset),
                              static_cast<std::uint32_t>(frame.size)}});
     use.end_ordinal = std::max(use.end_ordinal, frame.ordinal + 1);
+    use.resume_at = frame.offset + frame.size;
     known_synced_ = std::max(known_synced_, frame.synced);
     return {};
   }

@@ -26,6 +26,8 @@ struct SegmentUse {
   std::shared_ptr<Segment> segment;
   std::uint64_t end_ordinal = 0;  // Above all its entries.
   std::uint64_t bytes = 0;
+  // Just past the entries that a start found in it, if the log may go on there. Otherwise zero.
+  std::uint64_t resume_at = 0;
 };
 
 struct RecoveredEntry {

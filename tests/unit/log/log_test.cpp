@@ -70,6 +70,22 @@ TEST_F(LogTest, HasTheDocumentedBytes) {
   EXPECT_EQ(hex(disk.files()["g/vote"]), "cabf19514460e7aa01000a00000001000000ab0000000000");
 }
 
+TEST_F(LogTest, AStartGoesOnInTheLastSegmentOverAnyTornTail) {
+  for (std::uint64_t count = 0; count < 5; ++count) {
+    append(count);
+    flush();
+    append(99);
+    flush();
+    Bytes torn = disk.files()[first_segment];
+    torn.back() ^= 1;
+    disk.put(first_segment, std::move(torn));
+    open();
+  }
+  EXPECT_EQ(counts(), (std::vector<std::uint64_t>{0, 1, 2, 3, 4}));
+  EXPECT_EQ(found.segments.size(), 1U);
+  EXPECT_FALSE(found.vote.damaged);
+}
+
 TEST_F(LogTest, ACutAtAnyOffsetIsATornTail) {
   const std::size_t size = write_five();
   const Bytes whole = disk.files()[first_segment];
