@@ -62,6 +62,12 @@ void print_totals(const DeviceGateway::Totals& totals, bool json) {
     report[key] = number;
     if (number > 0) text += fmt::format("; {} {}", number, meaning);
   }
+  if (const auto& shed = totals.records.shed_span) {
+    report["shed_from"] = format_instant(shed->from);
+    report["shed_to"] = format_instant(shed->to);
+    text += fmt::format("; frames were shed from {} to {}", format_instant(shed->from),
+                        format_instant(shed->to));
+  }
   fmt::print("{}", json ? json_line(report) : text + "\n");
 }
 

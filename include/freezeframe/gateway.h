@@ -72,7 +72,7 @@ struct GatewayOptions {
   // a library cannot choose a folder. Set it for sources that cannot send again, as `gateway` does.
   // See journal/two-lanes-and-a-spool.md.
   std::string spool;
-  std::uint64_t spool_bytes = std::uint64_t{8} << 30;
+  std::optional<std::uint64_t> spool_bytes;  // By default, half of the room that its disk has.
 
   // A promise that a rising sensor's records are over half its period apart. The seal then goes
   // that far past its latest, so a subscription's picture need not wait for its next.
@@ -93,6 +93,8 @@ struct GatewayOptions {
   // that is `future` by a trusted clock is then logged in session 0, and leaves its key to the
   // true record of that time. One whose key stands for another record is kept under a key that
   // follows from its time and values, and is logged as a `conflict` if it has that one's instant.
+  // Such records are taken for devices' frames, which cannot wait. So once a group has filled its
+  // share of the buffer, its new records are `overloaded`, and the sources are still polled.
   std::function<std::uint32_t(const Offer&, const Timing&)> session_of;
 
   // The class of the new sensors that it declares without one. If empty, the default class.
@@ -126,6 +128,11 @@ struct GatewayStatus {
   std::optional<Error> spool_trouble;  // While that lasts.
   std::uint64_t unsent =
       0;  // In the spool, but of an earlier dataset of this name. They stay there.
+
+  std::uint64_t shed = 0;         // Of the lost: devices' frames for which their group had no room.
+  std::optional<Span> shed_span;  // From the arrival of the first of those to that of the last.
+  std::uint64_t spool_limit = 0;  // In bytes.
+  std::optional<Duration> spool_full_in;  // While it grows: until some group has filled its share.
 };
 
 // Thread-safe. It owns two threads: one stamps and sends, and one talks to the directory. For each

@@ -6,6 +6,8 @@
 
 **Cause.** It had no spool for that cluster, and the catalogue had its sensors. That is how a spool that was removed is known.
 
-**Tried, and undone.** We took those sensors as explained if the same file had stopped cleanly in another cluster. An independent test then tried a replacement gateway on a test cluster first, and the real loss of its predecessor's spool went unreported. A gateway cannot tell which cluster a dataset was restored from. A false report is safer than a hidden loss, so the bug is still open.
+**Tried, and undone.** We took those sensors as explained if the same file had stopped cleanly in another cluster. An independent test then tried a replacement gateway on a test cluster first, and the real loss of its predecessor's spool went unreported. A gateway cannot tell which cluster a dataset was restored from. A false report is safer than a hidden loss.
 
-**Test.** `test_only_a_kill_is_called_one`, which is expected to fail for a clean stop.
+**Fix.** The span is still reported, but as what it is. If the catalogue is the only sign of an earlier run, `status` says that the gateway has no spool for this cluster, so earlier time is not accounted for, and the log says `span_unaccounted`.
+
+**Test.** `test_only_a_kill_is_called_one`.

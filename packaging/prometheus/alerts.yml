@@ -146,11 +146,13 @@ groups:
           summary: Some PMU of device {{ $labels.device }}{{ with $labels.slot }} in slot {{ . }}{{ end }} is not being recorded.
 
       - alert: FreezeframeSpoolFilling
-        expr: freezeframe_gateway_spool_bytes / freezeframe_gateway_spool_limit_bytes > 0.5
+        expr: |
+          freezeframe_gateway_spool_bytes / freezeframe_gateway_spool_limit_bytes > 0.5
+          or 0 < freezeframe_gateway_spool_full_in_seconds < 1800
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: The spool of {{ $labels.instance }} is over half full.
+          summary: The spool of {{ $labels.instance }} is over half full, or will soon be full.
 
       - alert: FreezeframeTriggerFailing
         expr: freezeframe_triggers_failing > 0

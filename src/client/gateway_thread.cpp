@@ -10,10 +10,8 @@
 namespace freezeframe::gateway {
 namespace {
 
-std::string describe(const GatewayStatus::Span& lost) {
-  return fmt::format(
-      "its last run was killed or its spool is damaged, so what it heard from {} to {} may be lost",
-      format_instant(lost.from), format_instant(lost.to));
+std::string describe(const GatewayStatus::Span& span) {
+  return fmt::format("from {} to {}", format_instant(span.from), format_instant(span.to));
 }
 
 std::string describe_unsent(const Core& core) {
@@ -37,7 +35,7 @@ CoreThread::CoreThread(std::unique_ptr<EventLoop> loop, Setup setup, CatalogPtr 
       hook_(network_hook_of(setup.options)),
       hooks_(setup.options.hooks),
       patience_(setup.options.patience),
-      spool_limit_(spool_disk_ ? setup.options.spool_bytes : 0),
+      spool_follows_disk_(!setup.options.spool_bytes),
       heir_(spool_disk_ ? make_heir(setup.options) : nullptr),
       core_(hook_ ? *hook_ : static_cast<Interposer&>(carriers_), observed(std::move(setup)),
             std::move(catalog), loop_->now()) {
@@ -99,6 +97,7 @@ Result<> CoreThread::start(const std::string& metrics_address) {
   }
   if (heir_) heir_->prepare(core_);
   loop_->start(carriers_);
+  follow_disk();
   if (heir_) heir_->start();
   started_ = true;
   return {};
@@ -107,6 +106,7 @@ Result<> CoreThread::start(const std::string& metrics_address) {
 void CoreThread::add_metrics(Metrics& metrics) const {
   const GatewayStatus status = core_.status();
   const auto number = [](auto count) { return static_cast<double>(count); };
+  const auto seconds = [](Duration span) { return std::chrono::duration<double>(span).count(); };
   metrics.counter("gateway_offered_total", "Records offered", number(status.offered));
   metrics.counter("gateway_saved_total", "Records saved", number(status.saved));
   metrics.counter("gateway_rejected_total", "Records rejected", number(status.rejected));
@@ -122,16 +122,28 @@ void CoreThread::add_metrics(Metrics& metrics) const {
                 number(status.late_backlog));
   metrics.counter("gateway_lost_total", "Records heard, and neither stored nor in the late log",
                   number(status.lost));
-  const Duration lost = status.lost_span ? status.lost_span->to - status.lost_span->from : 0ns;
+  const bool may_be_lost = status.lost_span && status.lost_span->to > covered_through_.load();
+  const Duration lost = may_be_lost ? status.lost_span->to - status.lost_span->from : 0ns;
   metrics.gauge("gateway_lost_span_seconds", "The span that the last run may have lost, if killed",
-                std::chrono::duration<double>(lost).count());
+                seconds(lost));
+  const GatewayStatus::Span shed = status.shed_span.value_or(GatewayStatus::Span{});
+  metrics.counter("gateway_shed_total", "Frames lost because their group's share was full",
+                  number(status.shed));
+  metrics.gauge("gateway_shed_from_seconds", "When the first of those came, or 0",
+                seconds(shed.from.time_since_epoch()));
+  metrics.gauge("gateway_shed_to_seconds", "When the last came, or 0",
+                seconds(shed.to.time_since_epoch()));
   metrics.gauge("gateway_spool_bytes", "Size of the spool", number(status.spooled_bytes));
-  metrics.gauge("gateway_spool_limit_bytes", "Its limit, or 0 with no spool", number(spool_limit_));
+  metrics.gauge("gateway_spool_limit_bytes", "Its limit, or 0 with no spool",
+                number(status.spool_limit));
+  metrics.gauge("gateway_spool_full_in_seconds",
+                "Until a group's share is full, or 0 unless it grows",
+                seconds(status.spool_full_in.value_or(0ns)));
   metrics.gauge("gateway_spool_ok", "0 while it is full or failing", status.spool_trouble ? 0 : 1);
   metrics.counter("gateway_spool_failures_total", "Times that it has become so",
                   number(status.spool_failures));
   metrics.gauge("gateway_wall_clock_error_seconds", "The wall clock minus the gateway's own",
-                std::chrono::duration<double>(core_.wall_clock_error()).count());
+                seconds(core_.wall_clock_error()));
   if (hooks_ != nullptr && hooks_->metrics) hooks_->metrics(metrics);
 }
 
@@ -281,14 +293,51 @@ Result<> CoreThread::spool_the_rest() {
   });
 }
 
+// The other half is for whatever shares the disk, such as the other of a pair.
+void CoreThread::follow_disk() {
+  if (!spool_follows_disk_ || !core_.has_spool()) return;
+  const Result<std::uint64_t> free = spool_disk_->free_bytes();
+  if (free) loop_->call([&] { core_.spool()->set_limit((*free + core_.spool()->bytes()) / 2); });
+}
+
+bool CoreThread::is_unaccounted(const GatewayStatus::Span& lost) const {
+  return hooks_ != nullptr && hooks_->has_no_spool && lost.from <= any_time + 24h;
+}
+
+std::optional<std::string> CoreThread::alarm_of(const GatewayStatus::Span& lost) {
+  if (wall_clock() >= lost.to + timing::lost_span_shown_for || lost.to <= covered_through_.load())
+    return std::nullopt;
+  if (is_unaccounted(lost)) {
+    return fmt::format(
+        "it has no spool for this cluster, so what it heard before {} is not accounted for",
+        format_instant(lost.to));
+  }
+  if (hooks_ != nullptr && hooks_->has_no_gap && hooks_->has_no_gap(lost.from, lost.to)) {
+    covered_through_ = lost.to;
+    log_event(Level::info, "span_is_stored",
+              {{"from", format_instant(lost.from)}, {"to", format_instant(lost.to)}});
+    return std::nullopt;
+  }
+  return fmt::format(
+      "its last run was killed or its spool is damaged, so what it heard {} may be lost",
+      describe(lost));
+}
+
 void CoreThread::tell_of_losses() {
+  if (const std::optional<Shedder::Loss> shed = core_.take_shed()) {
+    log_event(Level::error, "frames_lost",
+              {{"frames", std::to_string(shed->frames)},
+               {"from", format_instant(shed->span.from)},
+               {"to", format_instant(shed->span.to)},
+               {"why", "their group has filled its share of the spool and buffer"}});
+  }
   const std::size_t unsent = core_.has_spool() ? core_.spool()->unsent_files().size() : 0;
   if (std::exchange(unsent_files_told_, unsent) != unsent) {
     log_event(Level::error, "records_unsent", {{"why", describe_unsent(core_)}});
   }
   const std::optional<GatewayStatus::Span> lost = core_.status().lost_span;
   if (!lost || !core_.spool()->has_lost_span_to_tell()) return;
-  log_event(Level::warning, "span_may_be_lost",
+  log_event(Level::warning, is_unaccounted(*lost) ? "span_unaccounted" : "span_may_be_lost",
             {{"from", format_instant(lost->from)}, {"to", format_instant(lost->to)}});
   core_.on_lost_span_told();
 }
@@ -316,6 +365,7 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
   RejectionTally rejections;
   Duration wall_error{};
   GatewayStatus status;
+  follow_disk();
   loop_->call([&] {
     report = core_.report();
     rejections = rejections_;
@@ -336,14 +386,22 @@ GatewayReport CoreThread::report(const Dataset& dataset) {
         "its spool takes no records, so a kill would lose what waits: {}; make room, or raise "
         "`spool_bytes`",
         status.spool_trouble->message));
+  } else if (status.spool_full_in) {
+    report.alarms.push_back(fmt::format(
+        "its spool is growing, and will be full in about {}",
+        describe_duration(std::chrono::ceil<std::chrono::seconds>(*status.spool_full_in))));
   }
-  if (status.lost > 0) {
-    report.alarms.push_back(
-        fmt::format("{} records that it heard are neither stored nor logged", status.lost));
+  if (status.lost > status.shed) {
+    report.alarms.push_back(fmt::format("{} records that it heard are neither stored nor logged",
+                                        status.lost - status.shed));
   }
-  if (status.lost_span && wall_clock() < status.lost_span->to + timing::lost_span_shown_for) {
-    report.alarms.push_back(describe(*status.lost_span));
+  if (status.shed_span) {
+    report.alarms.push_back(fmt::format(
+        "it lost {} frames {}, since their group had filled its share of the spool and buffer",
+        status.shed, describe(*status.shed_span)));
   }
+  if (auto alarm = status.lost_span ? alarm_of(*status.lost_span) : std::nullopt)
+    report.alarms.push_back(std::move(*alarm));
   if (std::chrono::abs(wall_error) >= timing::wall_error_max) {
     report.alarms.push_back(fmt::format(
         "its wall clock has stepped or is wrong: it is {} {} the time that the gateway keeps; "

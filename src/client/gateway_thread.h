@@ -59,7 +59,10 @@ class CoreThread final : private Machine {
   Result<> wait_for(const Goal& goal, Uptime deadline_max);
   Result<> flush(Uptime deadline_max);
   Result<> spool_the_rest();
+  void follow_disk();
   void tell_of_losses();
+  bool is_unaccounted(const GatewayStatus::Span& lost) const;
+  std::optional<std::string> alarm_of(const GatewayStatus::Span& lost);
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override { core_.on_disconnect(peer, now); }
   Uptime on_turn(Now now) override;
@@ -75,7 +78,7 @@ class CoreThread final : private Machine {
   std::unique_ptr<Interposer> hook_;  // Above the carriers, so that it sees every message.
   const Hooks* hooks_;
   Duration patience_;
-  std::uint64_t spool_limit_;
+  bool spool_follows_disk_;
   std::unique_ptr<SpoolHeir> heir_;  // Until the spool is closed.
   std::once_flag heir_stopped_;
   Inbox inbox_;
@@ -86,6 +89,7 @@ class CoreThread final : private Machine {
   bool started_ = false;
   bool stopped_ = false;
   std::size_t unsent_files_told_ = 0;
+  std::atomic<Instant> covered_through_ = beginning_of_time;  // The end of a lost span with no gap.
   std::list<Waiter> waiters_;
 };
 

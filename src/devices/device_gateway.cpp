@@ -1,6 +1,7 @@
 #include "devices/device_gateway.h"
 
 #include "client/catalog_copy.h"
+#include "devices/gap_check.h"
 #include "devices/reload_check.h"
 #include "devices/timing.h"
 #include "runtime/files/whole_file.h"
@@ -28,6 +29,8 @@ GatewayStatus added(const GatewayStatus& earlier, GatewayStatus status) {
   status.rejected += earlier.rejected;
   status.lost += earlier.lost;
   status.pending += earlier.pending;
+  if (const auto& span = earlier.shed_span)
+    status.shed_span = gateway::widest(*span, status.shed_span.value_or(*span));
   return status;
 }
 
@@ -137,17 +140,26 @@ Result<> DeviceGateway::connect() {
   const CatalogPtr known = TRY(find_catalog());
   TRY(known->check_not_restoring());
   if (!by_old_catalog_) TRY(known->dataset(settings_.dataset));
-  bool spool_is_gone =
+  const bool spool_is_gone =
       former_->spool_was_removed() || (former_->left_no_spool() && trace_->expects_a_spool());
+  bool has_no_spool = false;
   if (const Dataset* dataset = known->find(settings_.dataset)) {
     const std::set<std::string> names = former_->gateways();
     const SensorChooser chooser(*dataset, settings_, names);
     await_config3s(*feed_, chooser);
     // The sensors of a pair may have been heard only by the other.
-    spool_is_gone |= former_->left_no_spool() && !settings_.standby && chooser.has_own_sensors();
+    has_no_spool = former_->left_no_spool() && !settings_.standby && chooser.has_own_sensors();
   }
   const bool is_first = connected_ == never;
-  hooks_.lost_from = is_first && spool_is_gone ? gateway::any_time : files_->lost_from();
+  hooks_.lost_from =
+      is_first && (spool_is_gone || has_no_spool) ? gateway::any_time : files_->lost_from();
+  hooks_.has_no_spool = is_first && has_no_spool && !spool_is_gone && !files_->lost_from() &&
+                        !former_->was_killed_elsewhere();
+  if (settings_.standby) {
+    hooks_.has_no_gap =
+        [check = std::make_shared<GapCheck>(cluster_file_, settings_.dataset, former_->gateways())](
+            Instant from, Instant to) { return check->finds_none(from, to); };
+  }
   hooks_.newly_lost_from = [this] { return files_->take_newly_lost(); };
   hooks_.has_successor = false;
   hooks_.metrics = [this](Metrics& page) {
@@ -175,24 +187,23 @@ Result<> DeviceGateway::connect() {
   };
   former_->take_over_spools();
   inherited_.clear();
-  gateway_ = TRY(
-      Gateway::open(cluster_file_,
-                    {.dataset = settings_.dataset,
-                     .slot = settings_.slot,
-                     .standby = settings_.standby,
-                     .correction_max = correction_max_of(settings_, known->find(settings_.dataset)),
-                     .on_verdicts =
-                         [this](const Verdicts& verdicts) {
-                           note_rejected(verdicts);
-                           log_rejections(verdicts);
-                         },
-                     .metrics_address = settings_.metrics,
-                     .hooks = &hooks_,
-                     .spool = settings_.spool,
-                     .spool_bytes = settings_.spool_bytes.value_or(GatewayOptions().spool_bytes),
-                     .evenly_spaced = true,
-                     .fixed_rates = settings_.fixed_rates,
-                     .session_of = session_of_frame}));
+  gateway_ = TRY(Gateway::open(cluster_file_, {.dataset = settings_.dataset,
+                                               .slot = settings_.slot,
+                                               .standby = settings_.standby,
+                                               .correction_max = correction_max_of(
+                                                   settings_, known->find(settings_.dataset)),
+                                               .on_verdicts =
+                                                   [this](const Verdicts& verdicts) {
+                                                     note_rejected(verdicts);
+                                                     log_rejections(verdicts);
+                                                   },
+                                               .metrics_address = settings_.metrics,
+                                               .hooks = &hooks_,
+                                               .spool = settings_.spool,
+                                               .spool_bytes = settings_.spool_bytes,
+                                               .evenly_spaced = true,
+                                               .fixed_rates = settings_.fixed_rates,
+                                               .session_of = session_of_frame}));
   explainer_ = gateway_.get();
   had_dataset_ = true;
   const CatalogPtr catalog = gateway_->catalog();

@@ -11,6 +11,7 @@
 #include "devices/timing.h"
 #include "devices/waiting_files.h"
 #include "formats/characters.h"
+#include "gateway/spool/spool.h"
 #include "runtime/files/whole_file.h"
 
 namespace freezeframe::devices {
@@ -93,6 +94,14 @@ void FormerRuns::look_for_spools() {
     noted = true;
   }
   spool_was_removed_ = (noted && left_no_spool_) || (had_dataset_ && !has_records_folder);
+}
+
+bool FormerRuns::was_killed_elsewhere() const {
+  return std::ranges::any_of(former_, [this](const Run& run) {
+    const fs::path folder = gateway::spool_stem(run.options(), run.cluster) + "-0";
+    std::error_code error;
+    return run.cluster != own_.cluster && fs::exists(folder / gateway::Spool::marker_path, error);
+  });
 }
 
 Result<> FormerRuns::leave_note(const fs::path& path) {

@@ -28,6 +28,9 @@ class FormerRuns {
   bool left_no_spool() const { return left_no_spool_; }
   bool spool_was_removed() const { return spool_was_removed_; }
 
+  // Whether a run of this file in another cluster was killed.
+  bool was_killed_elsewhere() const;
+
   // Call it just before the gateway opens its spool.
   void take_over_spools() const;
 

@@ -88,11 +88,16 @@ void Context::report(const Verdicts& verdicts) {
   if (setup.options.on_verdicts) setup.options.on_verdicts(told);
 }
 
-void Context::refuse(const Offer& offer, Verdict verdict, std::string_view why) {
+void Context::refuse(std::span<const Offer> offers, Verdict verdict, std::string_view why) {
   const Layout no_channels;
   Records records;
-  records.push_back({offer.key, {clock}, offer.time, offer.flags & ~own_flags, &no_channels});
-  report({records, {&verdict, 1}, {&offer.ticket, 1}, GroupId{}, beginning_of_time, false, why});
+  std::vector<std::uint64_t> tickets;
+  for (const Offer& offer : offers) {
+    records.push_back({offer.key, {clock}, offer.time, offer.flags & ~own_flags, &no_channels});
+    tickets.push_back(offer.ticket);
+  }
+  const std::vector verdicts(offers.size(), verdict);
+  report({records, verdicts, tickets, GroupId{}, beginning_of_time, false, why});
 }
 
 void Context::refuse(const RunTable& offers, Verdict verdict, std::string_view why) {

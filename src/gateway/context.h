@@ -138,7 +138,10 @@ struct Context {
               Instant seal, bool repeats, std::string_view why = {});
 
   // Answer offers that will be in no batch.
-  void refuse(const Offer& offer, Verdict verdict, std::string_view why);
+  void refuse(const Offer& offer, Verdict verdict, std::string_view why) {
+    refuse(std::span(&offer, 1), verdict, why);
+  }
+  void refuse(std::span<const Offer> offers, Verdict verdict, std::string_view why);
   void refuse(const RunTable& offers, Verdict verdict, std::string_view why);
 
   Network& network;

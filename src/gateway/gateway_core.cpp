@@ -1,5 +1,7 @@
 #include "gateway/gateway_core.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/check.h"
 #include "base/fail.h"
 
@@ -79,10 +81,12 @@ bool is_in_span(SensorTime time) {
   return time.time_since_epoch() < time_max && time.time_since_epoch() > -time_max;
 }
 
+static_assert(((second_is_the_gateways | time_is_the_gateways) & kept_frame_bit) == 0);
+
 bool tells_the_time(const Offer& offer) {
   return (offer.flags &
           (flag::unlocked | flag::untimed | flag::leap_second | came_in_another_boot)) == 0 &&
-         offer.ticket != time_is_the_gateways;
+         time_mark_in(offer.ticket) != time_is_the_gateways;
 }
 
 // A caller that was pushed back holds all its groups, so it must not hold a quick class for long.
@@ -110,6 +114,7 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
     if (place == nullptr) return refuse(held.offer());
     place->live().take(place->index, std::move(held));
     rerouted_ = true;
+    crossed_at_ = context_.now.steady;
   };
   if (context_.setup.spool_disk != nullptr && !context_.dataset->archive) recover();
 }
@@ -256,10 +261,7 @@ void Core::offer(std::span<const Offer> offers) {
   }
   if (pressure() > buffer_limit_ + buffer_limit_ / 2) [[unlikely]] {
     RARE_PATH("gateway: overloaded");
-    for (const Offer& each : offers) {
-      context_.refuse(each, Verdict::overloaded, "the gateway's buffer is full");
-    }
-    return;
+    return context_.refuse(offers, Verdict::overloaded, "the gateway's buffer is full");
   }
   if (context_.dataset->archive) {
     for (const Offer& each : offers) {
@@ -278,11 +280,25 @@ void Core::offer(std::span<const Offer> offers) {
     const std::span<const Offer> some =
         rest.first(is_wary ? 1 : std::min(rest.size(), offers_at_once));
     const std::string* why = is_wary ? old_names_->refusal_of(some.front().key.sensor) : nullptr;
-    why != nullptr ? context_.refuse(some.front(), Verdict::invalid, *why) : take(some);
+    why != nullptr ? context_.refuse(some.front(), Verdict::invalid, *why) : take_or_shed(some);
     rest = rest.subspan(some.size());
   }
   const auto witness = std::find_if(offers.rbegin(), offers.rend(), tells_the_time);
   if (witness != offers.rend()) hear(*witness);
+}
+
+void Core::take_or_shed(std::span<const Offer> offers) {
+  if (!shedder_.sheds_any()) [[likely]]
+    return take(offers);
+  boost::container::static_vector<Offer, offers_at_once> taken;
+  boost::container::static_vector<Offer, offers_at_once> shed;
+  for (const Offer& offer : offers) {
+    const Place* place = place_of(offer.key.sensor);
+    (place != nullptr && shedder_.sheds(place->writer->group(), offer) ? shed : taken)
+        .push_back(offer);
+  }
+  shedder_.shed({shed.data(), shed.size()});
+  take({taken.data(), taken.size()});
 }
 
 // Even a few hundred sensors miss the cache, since the thread has slept or changed cores. So each
@@ -344,7 +360,7 @@ void Core::hear(const Offer& offer) {
   if (place != nullptr && place->writer->sensors().hot(place->index).trusted &&
       is_in_span(offer.time) && tells_the_time(offer)) {
     const Instant shown = instant_of(offer.time) + offer.waited;
-    offer.ticket == second_is_the_gateways
+    time_mark_in(offer.ticket) == second_is_the_gateways
         ? clock_.hear_fraction(offer.key.sensor, shown, context_.now.steady)
         : clock_.hear_sensor(offer.key.sensor, shown, context_.now.steady);
   }
@@ -373,13 +389,21 @@ std::size_t Core::pressure() const {
 
 bool Core::full() const { return pressure() >= buffer_limit_; }
 
-void Core::shed() {
+// The group that has most gives way, since its records may be the only ones that cannot be logged.
+void Core::shed_late() {
   const Writer::Memory used = memory();
   const std::size_t most = 2 * std::max(context_.setup.options.buffer_bytes, late_bytes_min);
   if (used.late + used.standby <= most) return;
-  for (auto& [group, writer] : writers_) {
-    writer.shed((used.late + used.standby - most) / writers_.size() + 1);
-  }
+  const auto kept_by = [](const auto& each) {
+    const Writer::Memory memory = each.second.memory();
+    return memory.late + memory.standby;
+  };
+  std::ranges::max_element(writers_, {}, kept_by)->second.shed(used.late + used.standby - most);
+}
+
+std::size_t Core::count_groups() const {
+  return std::ranges::count_if(
+      writers_, [](const auto& each) { return each.second.sensors().any_present(); });
 }
 
 // ---- Events ----
@@ -556,6 +580,8 @@ Uptime Core::poll_sources() {
   const std::size_t used = pressure();
   context_.has_memory_to_spare = used < buffer_limit_ / 4;
   context_.is_out_of_memory = used / 2 > buffer_limit_ + all_writers_.size() * replay_bytes_max / 2;
+  if (context_.setup.options.session_of && (!context_.has_memory_to_spare || shedder_.sheds_any()))
+    shedder_.review(writers_, count_groups());
   if (must_read_on(all_writers_)) buffer_limit_ = std::max(buffer_limit_, used + buffer_stretch);
   if (spool_ && spool_->closing()) buffer_limit_ += pressure();
   Uptime next = never;
@@ -659,7 +685,7 @@ Uptime Core::drain_late() {
   }
   if (std::ranges::none_of(writers_, [](const auto& each) { return each.second.has_late(); }))
     return never;
-  shed();
+  shed_late();
   if (old_names_ && old_names_->awaits_catalog()) return never;
   // P12: the seal waits until the sources are read.
   if (now > sources_read_at_ && now < sources_read_at_ + late_gives_way_for)
@@ -686,10 +712,13 @@ Uptime Core::tend_spool() {
   if (spool_->closing()) judge_early();  // There may be no next turn.
   spool_at_ = now + Spool::review_every;
   const Uptime arrived_by = spool_->closing() ? now : now - Spool::patience;
+  spool_->set_groups(count_groups());
   for (auto& [group, writer] : writers_) writer.spool(arrived_by);
   if (spool_->has_put_off()) spool_at_ = now;
   const Uptime doubted_from = doubted_.empty() ? never : doubted_.front().arrival.earliest;
-  spool_->flush(std::min(arrived_by, doubted_from - 1ns), oldest_pending());
+  Spool::Pending pending{oldest_pending(), crossed_at_};
+  for (const auto& [group, writer] : writers_) pending.of_group[group] = writer.oldest_pending();
+  spool_->flush(std::min(arrived_by, doubted_from - 1ns), pending);
   return spool_at_;
 }
 
@@ -763,9 +792,7 @@ GatewayStatus Core::status() const {
   status.pending = status.offered - context_.answered;
   const Writer::Memory used = memory();
   status.buffered_bytes = used.live + used.late + used.standby + used.behind_gaps;
-  if (spool_)
-    std::tie(status.spooled_bytes, status.spool_trouble) =
-        std::pair(spool_->bytes(), spool_->trouble());
+  if (spool_) spool_->describe(status);
   status.stopped = fatal_.has_value();
   if (fatal_) status.trouble = fatal_;
   return status;

@@ -10,6 +10,7 @@
 #include "gateway/group_writer.h"
 #include "gateway/live/push_back.h"
 #include "gateway/old_names.h"
+#include "gateway/shedder.h"
 #include "gateway/short_cut.h"
 #include "gateway/spool/spool.h"
 
@@ -91,6 +92,7 @@ class Core final : public Machine, private Intake {
 
   // Somebody has been told of `status().lost_span`, so the next run need not repeat it.
   void on_lost_span_told() { spool_->on_lost_span_told(); }
+  std::optional<Shedder::Loss> take_shed() { return shedder_.take_untold(); }
   Spool* spool() { return spool_ ? &*spool_ : nullptr; }
   const Spool* spool() const { return spool_ ? &*spool_ : nullptr; }
 
@@ -156,6 +158,7 @@ class Core final : public Machine, private Intake {
   void offer(std::span<const Offer> offers) override;
   const Place* place_of(SensorId sensor) const;
   void take(std::span<const Offer> offers);
+  void take_or_shed(std::span<const Offer> offers);
   void note_times(std::span<const Offer> offers);
   void hear(const Offer& offer);
   void refuse(const Offer& offer);
@@ -171,7 +174,8 @@ class Core final : public Machine, private Intake {
   Duration let_gather(Polled& polled, std::uint64_t offered, bool prompt);
   Uptime drain_late();
   Uptime tend_spool();
-  void shed();
+  void shed_late();
+  std::size_t count_groups() const;
   void on_key_message(NodeId from, GroupId group, const KeyMessage& message);
   template <class Kind>
   Kind& writer_in(std::map<GroupId, Kind>& writers, GroupId group);
@@ -202,6 +206,7 @@ class Core final : public Machine, private Intake {
   Causes causes_;
   CutOff cut_off_{context_};
   ShortCut short_cut_{context_};
+  Shedder shedder_{context_};
   std::map<GroupId, GroupWriter> writers_;
   std::map<GroupId, ArchiveWriter> archive_writers_;
   std::map<GroupId, Writer*> all_writers_;
@@ -227,6 +232,7 @@ class Core final : public Machine, private Intake {
   Instant drained_then_ = beginning_of_time;
   GroupId late_next_{};
   Uptime spool_at_ = long_ago;
+  Uptime crossed_at_ = long_ago;  // When records last went from one group's writer to another's.
   Uptime forget_at_ = long_ago;
   std::optional<Error> fatal_;
   Uptime finish_asked_at_ = never;

@@ -269,6 +269,7 @@ void Core::hand_over(GroupWriter& from) {
   std::map<GroupId, std::set<SensorId>> moved;
   for (const GroupWriter::Departure& departure : from.take_departures()) {
     RARE_PATH("gateway: a sensor moved");
+    crossed_at_ = context_.now.steady;
     Migrant sensor = from.release(departure);
     const SensorId id = sensor.state.id;
     GroupWriter& to = writer_of(departure.move.group);

@@ -30,7 +30,12 @@ struct Hooks {
   std::function<std::optional<Duration>(SensorId)> path_delay;
   // Likewise. The source's earlier runs may have lost what they heard from this on.
   std::optional<Instant> lost_from;
-  // The same, of those that have ended since it was last called; or `end_of_time`. From any thread.
+  bool has_no_spool =
+      false;  // Likewise. The only ground for that is that this cluster has no spool.
+  // Likewise. Whether the other of its pair is known by now to have left no gap in this span.
+  std::function<bool(Instant from, Instant to)> has_no_gap;
+  // As `lost_from`, of those that have ended since it was last called; or `end_of_time`. From any
+  // thread.
   std::function<Instant()> newly_lost_from;
   Uptime listens_since = never;  // Gateways only. The source has listened since then.
   bool has_successor = false;  // As it finishes: its sources go on to another gateway of its slot.

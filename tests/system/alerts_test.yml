@@ -109,6 +109,7 @@ tests:
       - {series: 'freezeframe_gateway_spool_bytes{job="freezeframe",instance="gw"}', values: 0+5x40}
       - {series: 'freezeframe_gateway_spool_limit_bytes{job="freezeframe",instance="gw"}', values: 100x40}
       - {series: 'freezeframe_gateway_spool_ok{job="freezeframe",instance="gw"}', values: 1x20 0x20}
+      - {series: 'freezeframe_gateway_spool_full_in_seconds{job="freezeframe",instance="east"}', values: 0x7 1700-15x32}
     alert_rule_test:
       - eval_time: 2m
         alertname: FreezeframeSpoolFilling
@@ -116,7 +117,9 @@ tests:
         alertname: FreezeframeSpoolFilling
         exp_alerts:
           - exp_labels: {severity: page, job: freezeframe, instance: gw}
-            exp_annotations: {summary: "The spool of gw is over half full."}
+            exp_annotations: {summary: "The spool of gw is over half full, or will soon be full."}
+          - exp_labels: {severity: page, job: freezeframe, instance: east}
+            exp_annotations: {summary: "The spool of east is over half full, or will soon be full."}
       - eval_time: 4m
         alertname: FreezeframeSpoolFailing
       - eval_time: 7m

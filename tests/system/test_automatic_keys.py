@@ -3,8 +3,8 @@
 import json
 import time
 
-import freezeframe as ff
 from harness import Cluster
+from python_package import freezeframe
 from served import Site
 from test_http_writes import connect, post
 from usage import nanos, record, rows, write
@@ -26,7 +26,7 @@ def test_records_that_come_out_of_order_keep_their_times(trio: Cluster) -> None:
     for each in records("apart"):
         write(trio, each)
     post(connect(site), "".join(json.dumps(each) + "\n" for each in records("http")))
-    with ff.connect(trio.file).writer() as writer:
+    with freezeframe.connect(trio.file).writer() as writer:
         writer.append_many("python", {"v": range(len(times))}, time=times)
     trio("dataset", "set", "live", "--lateness", "100ms")
 

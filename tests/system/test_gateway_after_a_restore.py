@@ -6,13 +6,11 @@ from pathlib import Path
 import pytest
 from gateways import MakeDevice, listing, start, stop
 from harness import eventually
-from known_bugs import known_bug
 from test_device_changes import wait_until_stored
 from usage import MakeCluster
 
 
-@pytest.mark.parametrize("how", [signal.SIGKILL, pytest.param(signal.SIGTERM, marks=known_bug(
-    "a clean stop is reported as a kill", fails_at="span_may_be_lost"))])
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
 def test_only_a_kill_is_called_one(make_cluster: MakeCluster, make_device: MakeDevice,
                                    tmp_path: Path, how: signal.Signals) -> None:
     old, new, device = make_cluster(groups=1), make_cluster(groups=1), make_device()
@@ -29,6 +27,8 @@ def test_only_a_kill_is_called_one(make_cluster: MakeCluster, make_device: MakeD
     new("restore", "--from", tmp_path / "vault")
     gateway = start(new, text, file)
     wait_until_stored(new, "North", device)
-    if how == signal.SIGKILL:
-        eventually(lambda: "killed" in new("status", expect=None).stdout)
-    assert ("span_may_be_lost" in stop(gateway)[1]) == (how == signal.SIGKILL)
+    said = "killed" if how == signal.SIGKILL else "no spool for this cluster"
+    eventually(lambda: said in new("status", expect=None).stdout)
+    log = stop(gateway)[1]
+    assert ("span_may_be_lost" in log) == (how == signal.SIGKILL)
+    assert ("span_unaccounted" in log) == (how == signal.SIGTERM)

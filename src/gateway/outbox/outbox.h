@@ -111,7 +111,7 @@ class Outbox {
 
   // shelf.cpp
   void put_dates_in_order(Uptime arrived_by);
-  void spool(Cut& cut, Uptime rewritten_as);
+  bool spool(Cut& cut, Uptime rewritten_as);  // False if the spool refuses it.
   void shelve(StreamWriter& writer);
   std::optional<std::size_t> read_back(std::size_t first, std::size_t bytes, StreamWriter& writer);
   void unshelve(Cut& cut, std::uint64_t number);

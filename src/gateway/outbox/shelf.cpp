@@ -64,8 +64,10 @@ Uptime Outbox::spool(Uptime arrived_by) {
     date = std::clamp(draft.arrival().earliest, date, arrived_by);
     return true;
   };
+  // A full share refuses all that follow too, and trying each would hold up the other groups.
+  bool refused = false;
   for (std::size_t nth = acked_ + shelved_; nth < cut_.size(); ++nth) {
-    if (is_due(*cut_[nth].draft) && !disk.puts_off()) spool(cut_[nth], date);
+    if (is_due(*cut_[nth].draft) && !refused && !disk.puts_off()) refused = !spool(cut_[nth], date);
   }
   if (!is_due(*open_)) return date;
   if (disk.rewriting()) open_spooled_ = 0;
@@ -79,7 +81,7 @@ Uptime Outbox::spool(Uptime arrived_by) {
 }
 
 // The body goes with the saved records. The few others are kept beside it, with their own flags.
-void Outbox::spool(Cut& cut, Uptime rewritten_as) {
+bool Outbox::spool(Cut& cut, Uptime rewritten_as) {
   Draft& draft = *cut.draft;
   if (context_.spool->rewriting()) cut.spooled.clear();
   const std::size_t first = cut.spooled.empty() ? 0 : cut.spooled.back().part + 1;
@@ -91,12 +93,13 @@ void Outbox::spool(Cut& cut, Uptime rewritten_as) {
     parcel.drained = cut.seal_before;
     parcel.extent =
         context_.spool->write(group_, parcel, table, {body, draft.body_order()}, rewritten_as);
-    if (!parcel.extent) return;
+    if (!parcel.extent) return false;
     cut.spooled_as = context_.spool->rewriting() ? rewritten_as : parcel.arrival.unspooled;
     parcel.arrival.unspooled = never;
     cut.spooled.push_back({part, std::move(parcel)});
   }
   draft.on_spooled();
+  return true;
 }
 
 void Outbox::shelve(StreamWriter& writer) {

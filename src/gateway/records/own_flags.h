@@ -27,6 +27,13 @@ constexpr std::uint32_t came_early = 1U << 11;
 constexpr std::uint32_t own_flags =
     came_in_another_boot | unjudged | repeats_an_instant | came_early;
 
+// Set in the ticket of a device's frame that its source has kept, perhaps on disk. It is never
+// shed.
+constexpr std::uint64_t kept_frame_bit = std::uint64_t{1} << 61;
+
+// The rest of a frame's ticket says where its time is from.
+constexpr std::uint64_t time_mark_in(std::uint64_t ticket) { return ticket & ~kept_frame_bit; }
+
 // The `waited` of an unjudged offer is counted back from the uptime zero, so that it stays true.
 constexpr Uptime came_of(const Offer& offer) { return Uptime{} - offer.waited; }
 constexpr void set_came(Offer& offer, Uptime came) { offer.waited = Uptime{} - came; }

@@ -7,6 +7,10 @@
 
 namespace freezeframe::gateway {
 
+inline GatewayStatus::Span widest(GatewayStatus::Span one, GatewayStatus::Span other) {
+  return {std::min(one.from, other.from), std::max(one.to, other.to)};
+}
+
 class LostSpan {
  public:
   using Span = GatewayStatus::Span;
@@ -44,10 +48,6 @@ class LostSpan {
 
  private:
   static constexpr Duration move_min = 1ms;
-
-  static Span widest(Span one, Span other) {
-    return {std::min(one.from, other.from), std::max(one.to, other.to)};
-  }
 
   Span found_;
   std::optional<Span> span_;

@@ -128,7 +128,8 @@ void Spool::recover_file(const std::string& path, GroupId group,
   Left left;
   Result<> read;
   for (int tries = 0; tries == 0 || (!read && tries < read_tries_max); ++tries) {
-    left = {.file = std::make_shared<SpoolFile>(SpoolFile{.path = path, .begun = long_ago}),
+    left = {.file = std::make_shared<SpoolFile>(
+                SpoolFile{.path = path, .group = group, .begun = long_ago}),
             .group = group};
     read = read_labels(left, killed.has_value());
   }
@@ -142,6 +143,7 @@ void Spool::recover_file(const std::string& path, GroupId group,
     on_trouble({why.code, fmt::format("{}: {}", path, why.message)});
   }
   bytes_ += file.size;
+  bytes_of_[group] += file.size;
   file.newest = never;
   files_.push_back(left.file);
   found_.push_back(std::move(left));
@@ -239,6 +241,7 @@ std::map<GroupId, Spool::Remains> Spool::take_remains() {
     leave_unsent(left);
     context_.answered += context_.counts.unsent - before;
     bytes_ -= left.file->size;
+    bytes_of_[left.group] -= left.file->size;
     std::erase(files_, left.file);
     return true;
   });

@@ -22,7 +22,10 @@ struct SpoolRead {
 namespace {
 
 constexpr std::uint64_t file_size_max = 32 << 20;
-constexpr std::uint64_t files_min = 8;  // In a full spool, so that room is made in steps.
+constexpr std::uint64_t files_min = 8;  // In a full share, so that room is made in steps.
+
+constexpr Duration forecast_every = 1s;
+constexpr Duration forecast_max = std::chrono::years(100);
 
 // A disk that is this far behind counts as failing.
 constexpr std::uint64_t unwritten_bytes_max = 64 << 20;
@@ -99,21 +102,59 @@ bool Spool::puts_off() {
   return enough;
 }
 
+Shares Spool::shares() const {
+  Shares shares(limit_, groups_);
+  for (const auto& [group, bytes] : bytes_of_) shares.count(bytes);
+  return shares;
+}
+
+// At a clean stop no group has more to come, so each may take whatever is left.
+bool Spool::has_room(GroupId group, std::uint64_t bytes) {
+  const std::uint64_t used = bytes_of_[group];
+  const bool fits = bytes_ + bytes <= limit_;
+  if (fits && (closing_ || bytes <= shares().room(used))) return true;
+  RARE_PATH("gateway: the spool is full");
+  on_trouble({ErrorCode::overloaded,
+              fits ? fmt::format("group {}'s share of it is full, at {} bytes", raw(group), used)
+                   : fmt::format("it is full, at {} bytes", limit_)});
+  return false;
+}
+
+// The groups are taken to grow in proportion to what they have.
+void Spool::forecast(Uptime oldest_pending) {
+  const std::chrono::duration<double> since = context_.now.steady - forecast_at_;
+  if (since < forecast_every) return;
+  forecast_at_ = context_.now.steady;
+  const std::uint64_t before = std::exchange(bytes_at_forecast_, bytes_);
+  full_in_.reset();
+  // A standby keeps each record for the lateness, with nothing amiss.
+  const Uptime overdue = forecast_at_ - context_.dataset->longest_lateness() - forecast_every;
+  if (before == 0 || bytes_ <= before || oldest_pending > overdue) return;
+  const std::uint64_t used = std::ranges::max(bytes_of_ | std::views::values);
+  const auto real = [](std::uint64_t bytes) { return static_cast<double>(bytes); };
+  const double room =
+      real(shares().own_room(used)) * real(bytes_) / real(used) + real(shares().common_room(used));
+  full_in_ = std::chrono::round<Duration>(
+      std::min<std::chrono::duration<double>>(since * room / real(bytes_ - before), forecast_max));
+}
+
+void Spool::describe(GatewayStatus& status) const {
+  status.spooled_bytes = bytes_;
+  status.spool_trouble = trouble_;
+  status.spool_limit = limit_;
+  status.spool_full_in = full_in_;
+}
+
 std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunTable& records,
                                         const SavingBatch& batch,
                                         std::optional<Uptime> rewritten_as) {
-  const std::uint64_t limit = context_.setup.options.spool_bytes;
   const bool refused_before = std::exchange(refused_, true);
   if (context_.now.steady < retry_at_) {
     troubled_at_ = context_.now.steady;
     ++setbacks_;
     return std::nullopt;
   }
-  if (bytes_ + records.bytes() > limit) {
-    RARE_PATH("gateway: the spool is full");
-    on_trouble({ErrorCode::overloaded, fmt::format("it is full, at {} bytes", limit)});
-    return std::nullopt;
-  }
+  if (!has_room(group, records.bytes())) return std::nullopt;
   if (unwritten_bytes_ > unwritten_bytes_max) {
     on_trouble({ErrorCode::overloaded, "its disk does not keep up"});
     return std::nullopt;
@@ -147,6 +188,7 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   file->size += extent.size;
   file->newest = context_.now.steady;
   bytes_ += extent.size;
+  bytes_of_[group] += extent.size;
   unwritten_bytes_ += extent.size;
   review_bytes_ += extent.size;
   RARE_PATH("gateway: records are spooled");
@@ -166,11 +208,12 @@ Duration Spool::hear_sensors(const RunTable& records) {
 const Spool::FilePtr& Spool::file_for(GroupId group) {
   FilePtr& file = current_[group];
   const std::uint64_t most =
-      std::min(file_size_max, context_.setup.options.spool_bytes / files_min);
+      std::min(file_size_max, limit_ / files_min / std::max<std::size_t>(groups_, 1));
   if (!file || file->failed || file->size >= most) {
     if (file) file->sensors = std::vector<bool>();
     file = files_.emplace_back(
         new SpoolFile{.path = fmt::format("{}-{}.spool", next_serial_++, raw(group)),
+                      .group = group,
                       .begun = context_.now.steady,
                       .heard_after = heard_safely_through()});
     file->heard_at = context_.clock_read_at - (context_.clock - file->heard_after);
@@ -183,7 +226,8 @@ void Spool::close() {
   if (!std::exchange(closing_, true)) retry_at_ = long_ago;
 }
 
-void Spool::flush(Uptime arrived_by, Uptime oldest_pending) {
+void Spool::flush(Uptime arrived_by, const Pending& pending) {
+  const Uptime oldest_pending = pending.oldest;
   const Uptime now = context_.now.steady;
   review_bytes_ = 0;
   const bool put_off = std::exchange(put_off_, false);
@@ -194,7 +238,8 @@ void Spool::flush(Uptime arrived_by, Uptime oldest_pending) {
   }
   lost_.follow_clock(context_.clock_at(started_at_) - started_, context_.clock_confirmed);
   context_.counts.lost_span = lost_.span();
-  forget_before(oldest_pending);
+  forget_spent(pending);
+  forecast(oldest_pending);
   start_sync();
   const bool whole = !refused && !any_torn();
   if (context_.drained != beginning_of_time) {
@@ -285,16 +330,18 @@ void Spool::start_sync() {
   });
 }
 
-void Spool::forget_before(Uptime oldest_pending) {
+// Each goes by its own group, or a stuck group would keep every other's files too.
+void Spool::forget_spent(const Pending& pending) {
   std::erase_if(current_, [&](const auto& entry) {
     const SpoolFile& file = *entry.second;
-    return file.newest < oldest_pending || file.begun + rest < oldest_pending;
+    return std::min(file.newest, file.begun + rest) < pending.oldest_in(file);
   });
   std::erase_if(files_, [&](const FilePtr& file) {
-    if (file->newest >= oldest_pending) return false;
+    if (file->newest >= pending.oldest_in(*file)) return false;
     // Until its span is told, a damaged file may be all that shows it.
     if (file->end == SpoolFile::End::set_aside && lost_.is_owed()) return false;
     bytes_ -= file->size;
+    bytes_of_[file->group] -= file->size;
     spent_.push_back(file);
     return true;
   });

@@ -12,6 +12,7 @@
 
 #include "gateway/clock/sensors_time.h"
 #include "gateway/context.h"
+#include "gateway/shares.h"
 #include "gateway/spool/entry.h"
 #include "gateway/spool/lost_span.h"
 #include "gateway/spool/marker.h"
@@ -28,6 +29,7 @@ struct SpoolFile {
   };
 
   std::string path;
+  GroupId group{};
   std::uint64_t size = 0;     // With what is still to be written.
   std::uint64_t written = 0;  // This much can be read back.
   std::uint64_t kept = 0;     // And this much is in the marker.
@@ -73,6 +75,18 @@ class Spool {
     std::set<SensorId> sensors;
   };
 
+  // No record without a verdict arrived before these moments.
+  struct Pending {
+    Uptime oldest;
+    Uptime
+        crossed_at;  // A file that was begun by then may have records that another group has now.
+    boost::container::flat_map<GroupId, Uptime> of_group;
+
+    Uptime oldest_in(const SpoolFile& file) const {
+      return file.begun > crossed_at ? of_group.at(file.group) : oldest;
+    }
+  };
+
   Spool(Context& context, Disk& disk, Workers& workers)
       : context_(context), disk_(disk), workers_(workers) {}
 
@@ -112,9 +126,12 @@ class Spool {
   bool puts_off();
   bool has_put_off() const { return put_off_; }
 
-  // Nothing if the spool is full or failing. `label` is the parcel of these records. If they are
-  // what a batch saves, its body stands for them. In a rewriting, a later run orders it by
-  // `rewritten_as`, if that is given, and otherwise by its oldest record.
+  void set_limit(std::uint64_t bytes) { limit_ = bytes; }
+  void set_groups(std::size_t groups) { groups_ = groups; }  // That share it.
+
+  // Nothing if the group's share is full, or the disk failing. `label` is the parcel of these
+  // records. If they are what a batch saves, its body stands for them. In a rewriting, a later run
+  // orders it by `rewritten_as`, if that is given, and otherwise by its oldest record.
   std::optional<SpoolExtent> write(GroupId group, const Parcel& label, RunTable& records,
                                    const SavingBatch& batch = {},
                                    std::optional<Uptime> rewritten_as = {});
@@ -130,7 +147,7 @@ class Spool {
 
   // Ends a review of all that had arrived by then: starts its writes, and removes the files that
   // nothing older still needs.
-  void flush(Uptime arrived_by, Uptime oldest_pending);
+  void flush(Uptime arrived_by, const Pending& pending);
 
   // Every record offered by then has its verdict, or would outlast a loss of power.
   Uptime safe_through() const { return vouches_ ? safety_.offered_through() : long_ago; }
@@ -147,7 +164,7 @@ class Spool {
   bool has_lost_span_to_tell() const { return lost_.is_news(); }
 
   std::uint64_t bytes() const { return bytes_; }
-  const std::optional<Error>& trouble() const { return trouble_; }
+  void describe(GatewayStatus& status) const;
 
  private:
   using FilePtr = std::shared_ptr<SpoolFile>;
@@ -190,7 +207,10 @@ class Spool {
   const FilePtr& file_for(GroupId group);
   void start_write(const FilePtr& file);
   void start_sync();
-  void forget_before(Uptime oldest_pending);
+  void forget_spent(const Pending& pending);
+  Shares shares() const;
+  bool has_room(GroupId group, std::uint64_t bytes);
+  void forecast(Uptime oldest_pending);
   void run(Lane lane, std::function<Result<>()> job, std::function<void(bool)> done = {});
   void on_trouble(Error error);
 
@@ -201,7 +221,13 @@ class Spool {
   std::vector<FilePtr> spent_;  // They go once the marker no longer lists them.
   std::map<GroupId, FilePtr> current_;
   std::uint64_t next_serial_ = 0;
+  std::uint64_t limit_ = context_.setup.options.spool_bytes.value_or(UINT64_MAX);
+  std::size_t groups_ = 1;
   std::uint64_t bytes_ = 0;
+  boost::container::flat_map<GroupId, std::uint64_t> bytes_of_;
+  Uptime forecast_at_ = context_.now.steady;
+  std::uint64_t bytes_at_forecast_ = 0;
+  std::optional<Duration> full_in_;
   std::uint64_t unwritten_bytes_ = 0;
   std::set<std::string> unsynced_;
   bool syncing_ = false;
