@@ -17,9 +17,11 @@ struct Options {
   std::string checked;
   std::string listed;
   std::string pruned;
+  std::string confirmed;
   backup::Choice choice;
   std::optional<std::string> older_than;
   bool yes = false;
+  bool dropped = false;
 };
 
 void warn_of_stall(const backup::Outcome::Dataset& dataset, Instant revision) {
@@ -160,18 +162,36 @@ Result<> prune(const Options& options) {
     return fail(ErrorCode::usage, "--older-than cannot be negative");
   if (!pruning.older_than && options.choice.datasets.empty() && options.choice.copies.empty())
     return fail(ErrorCode::usage, "say what to prune: --dataset NAME, --copy N or --older-than D");
-  const auto confirm = [&](const Copies& copies) -> Result<> {
+  const auto ask = [&](const Copies& copies) -> Result<> {
     if (options.yes) return {};
     fmt::print(stderr, "{}", table_of(copies));
     return confirm_deletion(count_of(copies));
   };
-  const backup::Outcome outcome = TRY(backup::prune(options.pruned, pruning, confirm));
+  const backup::Outcome outcome = TRY(backup::prune(options.pruned, pruning, ask));
   return print(options, outcome,
                {fmt::format("Pruned {}. {}", count_of(outcome.changed), size_of(outcome)), "pruned",
                 "Deleted:"});
 }
 
+Result<> confirm(const Options& options) {
+  if (!backup::is_url(options.confirmed) || options.choice.datasets.size() != 1)
+    return fail(ErrorCode::usage,
+                "--confirm takes a tier's URL and one --dataset, as `status` shows");
+  const std::size_t count = TRY(
+      backup::confirm_branch(options.confirmed, options.choice.datasets.front(), options.dropped));
+  options.common.print(
+      Json{{"given_up", count}},
+      count == 0
+          ? "The dataset has no other open branch.\n"
+          : fmt::format("Gave up {} {}. What is given up can be restored for seven more days.\n",
+                        count, count == 1 ? "branch" : "branches"));
+  return {};
+}
+
 Result<> back_up(const Options& options) {
+  if (!options.confirmed.empty()) return confirm(options);
+  if (options.pruned.empty() && !options.choice.datasets.empty())
+    return fail(ErrorCode::usage, "--dataset requires --prune or --confirm");
   if (std::ranges::any_of(std::array{options.folder, options.pruned}, backup::is_url))
     return fail(ErrorCode::usage,
                 "this takes a folder. For an object store, see `dataset set --tier`");
@@ -225,11 +245,18 @@ Action define_backup(CLI::App& app) {
   CLI::Option* pruning =
       add_mode("--prune", options->pruned,
                "Only delete earlier copies, which have what was dropped or has expired");
-  for (CLI::Option* option :
-       add_choice(app, options->choice, "Prune those of this dataset; may be repeated",
-                  "Prune this one; may be repeated")) {
-    option->needs(pruning);
-  }
+  CLI::Option* confirming =
+      add_mode(
+          "--confirm", options->confirmed,
+          "Only say which branch of a dataset in a tier is the real one, and give up the others")
+          ->type_name("URL");
+  const auto [dataset, copy] =
+      add_choice(app, options->choice,
+                 "Prune those of this dataset, which may be repeated; or confirm this branch",
+                 "Prune this one; may be repeated");
+  copy->needs(pruning);
+  app.add_flag("--dropped", options->dropped, "The dataset was dropped: give up all its branches")
+      ->needs(confirming);
   app.add_option("--older-than", options->older_than, "Prune those that have been kept this long")
       ->type_name("D")
       ->needs(pruning);

@@ -101,7 +101,22 @@ tier::Host Cluster::tier_host_of(Process& node) {
 }
 
 void Cluster::keep_making_cuts() {
-  tier_checker_.make_cuts(checkers_);
+  std::vector<std::pair<Voucher, TierStatus>> replicas;
+  for (const auto& [group, checker] : checkers_) {
+    for (const NodeId id : node_ids_) {
+      const std::optional<Hosted> found = node(id).paused() ? std::nullopt : hosted(id, group);
+      if (const auto tier = found ? found->history->usage().tier : std::nullopt)
+        replicas.emplace_back(Voucher{group, id, tier->keeper_run}, *tier);
+    }
+  }
+  tier_checker_.make_cuts(checkers_, replicas);
+  const FileChunk chunk{.serial = unasked_serial, .vouchers = {tier_checker_.voucher()}};
+  for (const auto& [replica, tier] : replicas) {
+    node(replica.node).post([this, chunk, id = replica.node, group = replica.group] {
+      if (const auto found = hosted(id, group))
+        found->history->on_message(peer_of(id), CopyMessage(chunk), node(id).now());
+    });
+  }
   world_.after(2 * TierChecker::timing.round_pause, [this] { keep_making_cuts(); });
 }
 

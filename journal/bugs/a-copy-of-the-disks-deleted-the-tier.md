@@ -20,4 +20,6 @@
 
 **Found by the simulator.** A group's only keeper was replaced before it had sponsored its peers, and no cut was made again. A keeper that has left the roster no longer counts.
 
-**Since replaced.** The rules of hosts and addresses stopped plain moves. See [keepers stopped the backups](keepers-stopped-the-backups.md).
+**Then replaced.** The rules of hosts and addresses stopped plain moves. See [keepers stopped the backups](keepers-stopped-the-backups.md).
+
+**Since replaced** by [branches](../branches-of-a-tier.md), which also mend what is left above.

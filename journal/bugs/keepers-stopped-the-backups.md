@@ -19,3 +19,5 @@
 **Test.** `model/keeper.pml`, `TenureTest.*`, `test_tier_copies.py` and `test_the_next_writer_of_the_directory_tells_of_a_drop`.
 
 **Cost.** After every node of a dataset has been upgraded in one stop, uploads wait about 20 s. A new group waits up to 4 s for the directory's word.
+
+**Since replaced** by [branches](../branches-of-a-tier.md), which also mend what is left above.

@@ -197,6 +197,13 @@ groups:
         annotations:
           summary: A tier is down, slow, full or damaged. Run `freezeframe status`.
 
+      - alert: FreezeframeTierUnconfirmed
+        expr: max(freezeframe_tier_unconfirmed_datasets) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A dataset has several branches in its tier, so nothing is deleted there. Run `freezeframe status`.
+
       - alert: FreezeframeCertificateExpiring
         expr: freezeframe_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         labels: {severity: ticket}

@@ -1,6 +1,7 @@
 #include "check/tier_checker.h"
 
 #include "tier/capture.h"
+#include "tier/restore_points.h"
 
 namespace freezeframe::sim {
 namespace {
@@ -40,7 +41,28 @@ void TierChecker::harm_an_object() {
   }
 }
 
-void TierChecker::make_cuts(const std::map<GroupId, GroupChecker>& groups) {
+// One that hears no keeper begins a branch beside theirs, to which they must all move.
+void TierChecker::restart_the_directory() {
+  world_.note("the tier's directory starts");
+  directory_.emplace(store_, life, NodeId{}, tier::Run{.id = ++runs_}, timing);
+  heard_ = {};
+  hears_keepers_ = runs_ == 1 || world_.random().one_in(2);
+}
+
+void TierChecker::make_cuts(const std::map<GroupId, GroupChecker>& groups,
+                            const std::vector<std::pair<Voucher, TierStatus>>& replicas) {
+  const Uptime now(world_.now() - start_of_run);
+  if (!directory_ || world_.random().one_in(32)) restart_the_directory();
+  heard_.vouchers.clear();
+  for (const auto& [voucher, status] : replicas) {
+    if (status.keeper_run && hears_keepers_) {
+      heard_.vouchers.push_back(voucher);
+      heard_.keeper_at = now;
+    } else if (!status.failing) {
+      heard_.seeker_at = now;
+    }
+  }
+
   tier::DatasetEntries entries;
   Dataset& dataset = entries.catalog.datasets[""];
   dataset.state = Dataset::State::open;
@@ -51,19 +73,29 @@ void TierChecker::make_cuts(const std::map<GroupId, GroupChecker>& groups) {
   }
   for (std::uint32_t id = 0; id < sensors_listed; ++id) dataset.sensors.push_back({});
   entries.head = entries.when_tiered = static_cast<const DatasetHead&>(dataset);
-  std::ignore = cutter_.run(entries, {world_.now(), Uptime(world_.now() - start_of_run)});
+  std::ignore = directory_->run(entries, heard_, {world_.now(), now});
+  const std::optional<tier::BranchNumber> own = directory_->branch();
+  if (!own) return;
+  if (directory_->unconfirmed_branches() > 0 && world_.random().one_in(8))
+    std::ignore = tier::confirm_branch(*store_, life, own);
 
-  if (!cuts_.refresh()) return;
-  const tier::Cuts& cuts = cuts_.latest();
-  if (!cuts.latest) return;
-  const bool is_new = std::exchange(last_cut_, cuts.latest->at) != cuts.latest->at;
-  if (!world_.random().one_in(is_new ? 2 : 16)) return;
-  check(*cuts.latest);
-  for (const tier::Cuts::Earlier& earlier : cuts.earlier) check(earlier.cut);
+  tier::Chain<tier::Cuts> cuts(store_, tier::cuts_of({life, *own}));
+  if (!cuts.refresh() || !cuts.latest().latest) return;
+  const Instant at = cuts.latest().latest->at;
+  if (!world_.random().one_in(std::exchange(last_cut_, at) != at ? 2 : 16)) return;
+  const auto listed = tier::list_datasets(store_);
+  if (!listed) return;
+  for (const auto& [branch, each] : *listed) {
+    if (!each.cuts) continue;
+    if (each.cuts->latest) check(branch, *each.cuts->latest);
+    for (const tier::Cuts::Earlier& earlier : each.cuts->earlier) check(branch, earlier.cut);
+  }
 }
 
 std::string TierChecker::describe(GroupId group) const {
-  tier::Chain<tier::Manifest> manifests(store_, tier::Home{life, group}.manifests());
+  if (!directory_ || !directory_->branch()) return {};
+  const tier::Home home{life, group, *directory_->branch()};
+  tier::Chain<tier::Manifest> manifests(store_, home.manifests());
   if (!manifests.refresh() || !manifests.exists()) return {};
   const tier::Manifest& manifest = manifests.latest();
   std::string text =
@@ -84,9 +116,9 @@ T TierChecker::load(const std::string& key) const {
   return deserialize<T>(found->second.bytes).value();
 }
 
-void TierChecker::check(const tier::Cut& cut) const {
-  for (const auto& [group, piece, branch] : cut.parts) {
-    const tier::Home home{life, group};
+void TierChecker::check(const tier::Branch& branch, const tier::Cut& cut) const {
+  for (const auto& [group, piece, recovery] : cut.parts) {
+    const tier::Home home{life, group, branch.number};
     tier::Chain<tier::Manifest> manifests(store_, home.manifests());
     if (!manifests.refresh()) return;
     const tier::Manifest::Snapshot* snapshot = manifests.latest().find(piece);

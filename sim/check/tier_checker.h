@@ -3,7 +3,7 @@
 #pragma once
 
 #include "check/group_checker.h"
-#include "tier/cutter.h"
+#include "tier/dataset_tier.h"
 #include "world/bucket.h"
 #include "world/world.h"
 
@@ -22,14 +22,18 @@ class TierChecker {
   void on_removed(const std::string& host, const std::string& path);
   // Damages or removes one object that no node has evicted, if there is any.
   void harm_an_object();
-  // It stands in for the directory, and checks each cut that is made or still kept.
-  void make_cuts(const std::map<GroupId, GroupChecker>& groups);
+  // It stands in for the directory and for the operator who confirms a branch, and checks each cut
+  // that is made or still kept. `replicas` are the statuses of the tiers of those that run.
+  void make_cuts(const std::map<GroupId, GroupChecker>& groups,
+                 const std::vector<std::pair<Voucher, TierStatus>>& replicas);
+  Voucher voucher() const { return {directory_group, {}, runs_}; }
   Instant last_cut() const { return last_cut_; }
   // The group's manifest, for the report of a failure.
   std::string describe(GroupId group) const;
 
  private:
-  void check(const tier::Cut& cut) const;
+  void restart_the_directory();
+  void check(const tier::Branch& branch, const tier::Cut& cut) const;
   void check_files(const tier::Home& home, const storage::Base& base,
                    const std::vector<storage::FileRef>& files) const;
   template <class T>
@@ -39,8 +43,10 @@ class TierChecker {
   Bucket& bucket_;
   const Truth& truth_;
   std::shared_ptr<ObjectStore> store_ = bucket_.connect("directory");
-  tier::Cutter cutter_{store_, life, timing};
-  tier::Chain<tier::Cuts> cuts_{store_, tier::cuts_of(life)};
+  std::uint64_t runs_ = 0;
+  std::optional<tier::DatasetTier> directory_;
+  tier::Heard heard_;
+  bool hears_keepers_ = true;
   Instant last_cut_ = beginning_of_time;
   std::set<std::string> evicted_;
   std::set<std::string> harmed_;

@@ -133,7 +133,7 @@ struct HostedGroup::Parts {
       replica.recall_ceiling(*recalled);
     if (group != directory_group) return;
     directory.emplace(host.id, host.network, replica, *history, host.random());
-    if (host.tier.open) cuts.emplace(host.tier, host.network, workers);
+    if (host.tier.open) cuts.emplace(host.tier, host.id, host.network, workers);
   }
 
   std::unique_ptr<LifeMarker> copies;  // The store's network.
@@ -238,9 +238,6 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
   if (dropped_) return answer_as_dropped(from, message);
   if (!parts_) return;
   if (may_rest() && rest_.is_news(from, message, now)) wake(now);
-  // Tolerances and keepers came with one release.
-  if (const auto* hello = std::get_if<Hello>(&message); hello != nullptr && is_node(from))
-    parts_->history->on_peers_release(node_of(from), hello->knows_tolerances);
   if (auto* append = std::get_if<Append>(&message))
     protocol::guess_sums(append->rows, parts_->replica.state().store);
   if (const auto* amend = std::get_if<Amend>(&message); amend != nullptr && amend->trust_disks) {
@@ -303,7 +300,8 @@ std::span<const SharedBytes> HostedGroup::directory_entries() const {
 void HostedGroup::overhear(NodeId from, GroupId group, const GroupMessage& message, Now now) {
   if (parts_ && parts_->directory) parts_->directory->on_group_message(from, group, message, now);
   const auto* status = std::get_if<ReplicaStatus>(&message);
-  if (parts_ && parts_->cuts && status != nullptr) parts_->cuts->on_status(from, group, *status);
+  if (parts_ && parts_->cuts && status != nullptr)
+    parts_->cuts->on_status(from, group, *status, now.steady);
 }
 
 void HostedGroup::on_message(Peer from, Message&& message, Now now) {
@@ -313,25 +311,30 @@ void HostedGroup::on_message(Peer from, Message&& message, Now now) {
   }
   if (!is_node(from)) parts_->replica.on_client_heard(from, now);
   if (!is_node(from) && may_rest() && !is_well()) wake(now);
-  std::visit(
-      Overloaded{
-          [&](ReadMessage& body) {
-            if (const auto* read = std::get_if<Read>(&body)) parts_->replica.on_read(from, *read);
-            parts_->reads.on_message(from, std::move(body), now);
-          },
-          [&](KeyMessage& body) {
-            const auto* frontier = std::get_if<Frontier>(&body);
-            if (frontier != nullptr && is_node(from))
-              parts_->moves.on_frontier(node_of(from), *frontier);
-            parts_->keys.on_message(from, std::move(body), now);
-          },
-          [&](CopyMessage& body) { parts_->history->on_message(from, std::move(body), now); },
-          [&](DirectoryMessage& body) {
-            if (parts_->directory) parts_->directory->on_message(from, std::move(body), now);
-          },
-          [&](GroupMessage& body) { on_group_message(from, std::move(body), now); },
-      },
-      message.body);
+  std::visit(Overloaded{
+                 [&](ReadMessage& body) {
+                   if (const auto* read = std::get_if<Read>(&body))
+                     parts_->replica.on_read(from, *read);
+                   parts_->reads.on_message(from, std::move(body), now);
+                 },
+                 [&](KeyMessage& body) {
+                   const auto* frontier = std::get_if<Frontier>(&body);
+                   if (frontier != nullptr && is_node(from))
+                     parts_->moves.on_frontier(node_of(from), *frontier);
+                   parts_->keys.on_message(from, std::move(body), now);
+                 },
+                 [&](CopyMessage& body) {
+                   const auto* chunk = std::get_if<FileChunk>(&body);
+                   if (chunk != nullptr && parts_->cuts && is_node(from))
+                     parts_->cuts->on_vouchers(chunk->vouchers);
+                   parts_->history->on_message(from, std::move(body), now);
+                 },
+                 [&](DirectoryMessage& body) {
+                   if (parts_->directory) parts_->directory->on_message(from, std::move(body), now);
+                 },
+                 [&](GroupMessage& body) { on_group_message(from, std::move(body), now); },
+             },
+             message.body);
 }
 
 void HostedGroup::on_disconnect(Peer peer, Now now) {

@@ -170,9 +170,12 @@ void Node::send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, N
   status.canvassed = {canvass, process_};
   if (const std::optional<UnusedNodes>& unused = drained_.nodes(); unused && canvass != Nonce{})
     status.canvassed = {canvass, process_, unused->drained, unused};
+  // A directory of release 0.8.0 would let a node with no place vouch for any other.
   status.canvassed->place = host_.tier.run.place_checksum();
   if (group == directory_group) {
     status.warnings.insert(status.warnings.end(), warnings_.begin(), warnings_.end());
+    if (status.tier)
+      std::ranges::copy(status.tier->unconfirmed, std::back_inserter(status.warnings));
     status.node = facts_;
     const auto past = groups_.lower_bound(directory_group);
     status.free_group_id = past == groups_.begin() ? 0 : raw(std::prev(past)->first) + 1;

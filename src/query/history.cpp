@@ -285,10 +285,6 @@ class StoredHistory final : public History {
     chunk->facts ? on_facts(node_of(from), *chunk->facts, now) : tier_.on_vouchers(chunk->vouchers);
   }
 
-  void on_peers_release(NodeId peer, bool knows_keepers) override {
-    tier_.on_peers_release(peer, knows_keepers);
-  }
-
   void set_awaited(bool awaited) override { awaited_ = awaited; }
   void set_others_stable(Instant stable) override { others_stable_ = stable; }
 

@@ -88,9 +88,6 @@ class History : public Store {
   // none.
   virtual void set_others_stable(Instant stable) = 0;
 
-  // O9. A peer has just greeted this replica.
-  virtual void on_peers_release(NodeId peer, bool knows_keepers) = 0;
-
   // As in a Machine. Call `on_turn` last in a turn: it starts the writes.
   virtual void on_message(Peer from, CopyMessage&& message, Now now) = 0;
   virtual Uptime on_turn(Now now) = 0;

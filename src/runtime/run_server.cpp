@@ -66,7 +66,7 @@ tier::Host tier_host_of(const NodeEntry& self, const std::filesystem::path& fold
                                         std::filesystem::canonical(folder, ignored).native());
   return {.open = runtime::guard_against_outages(open_object_store),
           .name = name,
-          .run{.place = place, .folder_born = birth_of(folder)}};
+          .run{.place = place}};
 }
 
 Nodes nodes_in(const ClusterFile& cluster) {

@@ -13,7 +13,7 @@ struct SnapshotHead {
   storage::Base base;
 };
 
-inline std::optional<Term> branch_of(const Config& config) {
+inline std::optional<Term> recovery_of(const Config& config) {
   return config.recovery ? std::optional(config.recovery->term) : std::nullopt;
 }
 

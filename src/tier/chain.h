@@ -60,6 +60,11 @@ class Chain {
   std::string take_lost() { return versions_.take_lost(); }
   bool take_went_back() { return versions_.take_went_back(); }
 
+  // What stands for the latest, and what `change` edits, until there is a version.
+  void start_from(T first) {
+    if (!exists()) latest_ = std::move(first);
+  }
+
   Result<> refresh() { return take_news(false); }
 
   // `edit` may be called several times, each on a later version, which may have its change already.
@@ -79,12 +84,6 @@ class Chain {
       }
     }
     return fail(ErrorCode::unavailable, "its listings do not show the objects that it has");
-  }
-
-  // Sees that the last change is in two versions. Release 0.7.0 reads only one copy of each.
-  Result<> repeat() {
-    TRY(versions_.append(serialize(latest_)));
-    return {};
   }
 
  private:

@@ -28,7 +28,7 @@ Result<> CutAuditor::run(const DatasetEntries& dataset, const Cuts& cuts) {
 
 // A piece's order is the count of the entries up to its end.
 Result<> CutAuditor::mend_catalogues(const DatasetEntries& dataset, const Cuts& cuts) {
-  const std::string folder = catalogue_of(life_);
+  const std::string folder = catalogue_of(branch_);
   std::set<Piece> unsound = TRY(watch_.find_unsound(*store_, folder, catalogue_pieces(cuts)));
   for (const std::vector<Piece>& catalogue : catalogues_in(cuts)) {
     std::uint64_t end = 0;
@@ -61,7 +61,7 @@ Result<> CutAuditor::check_next_snapshot(const Cuts& cuts) {
   const auto flawed = std::ranges::find_if(
       parts, [this](const Cut::Part& each) { return flaws_.contains(each.snapshot); });
   const Cut::Part& part = flawed != parts.end() ? *flawed : parts[turn_++ % parts.size()];
-  const Result<> checked = check_snapshot(store_, life_, part);
+  const Result<> checked = check_snapshot(store_, branch_, part);
   if (!checked && !is_a_loss(checked.error())) return fail(checked.error());
   flaws_.erase(part.snapshot);
   if (!checked) flaws_[part.snapshot] = checked.error().message;

@@ -11,8 +11,8 @@ std::set<Piece> catalogue_pieces(const Cuts& cuts);
 
 class CutAuditor {
  public:
-  CutAuditor(std::shared_ptr<ObjectStore> store, Life life)
-      : store_(std::move(store)), life_(life) {}
+  CutAuditor(std::shared_ptr<ObjectStore> store, Branch branch)
+      : store_(std::move(store)), branch_(branch) {}
 
   // Blocks. It looks at the catalogues, and at one more snapshot each time.
   Result<> run(const DatasetEntries& dataset, const Cuts& cuts);
@@ -25,7 +25,7 @@ class CutAuditor {
   Result<> check_next_snapshot(const Cuts& cuts);
 
   const std::shared_ptr<ObjectStore> store_;
-  const Life life_;
+  const Branch branch_;
   PieceWatch watch_;
   std::size_t turn_ = 0;
   Instant last_cut_ = beginning_of_time;

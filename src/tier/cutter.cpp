@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "directory/decide.h"
+#include "tier/branches.h"
 #include "tier/pieces.h"
 
 namespace freezeframe::tier {
@@ -35,7 +36,7 @@ std::uint64_t entries_in(const std::vector<Piece>& catalogue) {
 bool was_given_up(const Cut& last, const Cut& next) {
   return std::ranges::any_of(last.parts, [&](const Cut::Part& part) {
     const auto later = std::ranges::find(next.parts, part.group, &Cut::Part::group);
-    return part.branch && later != next.parts.end() && later->branch > part.branch;
+    return part.recovery && later != next.parts.end() && later->recovery > part.recovery;
   });
 }
 
@@ -61,7 +62,7 @@ std::optional<Cut> choose_cut(const Candidates& candidates, bool earliest) {
       const auto covering = std::ranges::find_if(
           snapshots, [&](const Snapshot& each) { return each.base <= at && at <= each.through; });
       if (covering == snapshots.end()) break;
-      cut.parts.push_back({group, covering->head, covering->branch});
+      cut.parts.push_back({group, covering->head, covering->recovery});
     }
     if (cut.parts.size() == candidates.size()) return cut;
   }
@@ -82,7 +83,8 @@ Duration Cutter::count_to(Uptime now) {
 
 GroupObjects& Cutter::objects_of(const DatasetHead& head, GroupId group) {
   const Settings settings = directory::settings_for(head, group);
-  return groups_.try_emplace(group, store_, Home{life_, group}, settings.tier.sources)
+  return groups_
+      .try_emplace(group, store_, Home{branch_.life, group, branch_.number}, settings.tier.sources)
       .first->second;
 }
 
@@ -92,23 +94,17 @@ void Cutter::keep_for_grace(Cuts& cuts, Cut cut, Now now) {
   if (counter_ && counter_->numbered + 1 == cuts.numbered) counter_->numbered = cuts.numbered;
 }
 
-Result<> Cutter::check_branch(const Cuts& cuts) const {
-  if (branch_ >= cuts.branch) return {};
+Result<> Cutter::check_recovery(const Cuts& cuts) const {
+  if (recovery_ >= cuts.recovery) return {};
   return fail(ErrorCode::unsafe, "a forced recovery has given up this directory");
 }
 
-Result<> Cutter::run(const DatasetEntries& dataset, Now now, Term branch,
-                     const MayChange& may_change) {
-  branch_ = branch;
-  if (now.steady < rests_until_) return {};
-  if (dataset.head.state == Dataset::State::dropped)
-    return tend_dropped(dataset.head, may_change, now);
-  if (dataset.head.restoring != 0) return {};
+Result<> Cutter::run(const DatasetEntries& dataset, Now now, Term recovery) {
+  recovery_ = recovery;
   TRY(read_cuts(dataset.head));
-  TRY(check_branch(cuts_.latest()));
+  TRY(check_recovery(cuts_.latest()));
   if (!checked_) TRY(check_conditional_writes(*store_));
   checked_ = true;
-  if (may_change && !TRY(may_change())) return {};
   // An earlier cut's trouble must not keep a new one from being made.
   Result<> audited;
   if (now.steady >= audit_due_) {
@@ -126,7 +122,7 @@ Result<> Cutter::read_cuts(const DatasetHead& head) {
   if (read || !cuts_.has_vanished()) return read;
   for (const GroupId group : head.groups) {
     Chain<Manifest>& manifests = objects_of(head, group).manifests;
-    manifests = {store_, Home{life_, group}.manifests()};
+    manifests = {store_, objects_of(head, group).home.manifests()};
     TRY(manifests.refresh());
     if (!manifests.exists()) return read;
   }
@@ -135,7 +131,7 @@ Result<> Cutter::read_cuts(const DatasetHead& head) {
       return objects_of(head, part.group).manifest().find(part.snapshot) == nullptr;
     });
   };
-  Chain<Cuts> afresh(store_, cuts_of(life_));
+  Chain<Cuts> afresh(store_, cuts_of(branch_));
   TRY(afresh.change([&](Cuts& next) -> Result<> {
     if (afresh.exists()) return {};
     next = cuts_.latest();
@@ -150,13 +146,8 @@ Result<> Cutter::read_cuts(const DatasetHead& head) {
 }
 
 Result<> Cutter::audit(const DatasetEntries& dataset) {
-  if (!store_->get(mark_of(life_), {})) TRY(store_->create(mark_of(life_), {}));
+  if (!store_->get(mark_of(branch_.life), {})) TRY(store_->create(mark_of(branch_.life), {}));
   return auditor_.run(dataset, cuts_.latest());
-}
-
-// Its groups still store snapshots, so it was a clone of the cluster that dropped it.
-bool Cutter::has_outlived_its_drop(const Cuts& cuts, const Cut& cut) const {
-  return !cuts.earlier.empty() && cut.at - timing_.lull() > cuts.earlier.back().kept_since;
 }
 
 Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
@@ -165,10 +156,9 @@ Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
   if (cut) cut->catalogue = catalogue;
   const std::set<Piece> named_before = catalogue_pieces(cuts_.latest());
   TRY(cuts_.change([&](Cuts& next) -> Result<> {
-    TRY(check_branch(next));
+    TRY(check_recovery(next));
     // The directory that was given up may have dropped the dataset.
-    if (std::exchange(next.branch, branch_) < branch_) next.purge_at.reset();
-    if (cut && has_outlived_its_drop(next, *cut)) next.purge_at.reset();
+    if (std::exchange(next.recovery, recovery_) < recovery_) next.purge_at.reset();
     if (next.purge_at) return {};
     next.follows = dataset.follows;
     next.name = dataset.head.name;
@@ -191,7 +181,7 @@ Result<> Cutter::make_cut(const DatasetEntries& dataset, Now now) {
   }));
   const std::set<Piece> named = catalogue_pieces(cuts_.latest());
   if (named == named_before) return {};
-  return remove_pieces(*store_, catalogue_of(life_), dataset.entries.size(), named);
+  return remove_pieces(*store_, catalogue_of(branch_), dataset.entries.size(), named);
 }
 
 Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
@@ -208,7 +198,7 @@ Result<std::optional<Cut>> Cutter::next_cut(const DatasetEntries& dataset) {
     std::ranges::copy_if(objects.manifest().snapshots, std::back_inserter(candidates[group]),
                          [&](const Snapshot& each) {
                            return (!last || each.through > last->at) &&
-                                  !objects.manifest().is_past(each.branch) &&
+                                  !objects.manifest().is_past(each.recovery) &&
                                   each.settings_version >= least_version &&
                                   goes_with(each, *whole, group);
                          });
@@ -233,44 +223,65 @@ Result<std::vector<Piece>> Cutter::upload_catalogue(const DatasetEntries& datase
     const Bytes bytes = serialize(some);
     pieces.push_back({next, checksum(bytes)});
     if (std::ranges::count(listed, pieces.back()) == 0)
-      TRY(put_piece(*store_, catalogue_of(life_), next, bytes));
+      TRY(put_piece(*store_, catalogue_of(branch_), next, bytes));
   }
   catalogue_ = {entries.size(), pieces};
   return pieces;
 }
 
-Result<> Cutter::tend_dropped(const DatasetHead& head, const MayChange& may_change, Now now) {
+Result<> Cutter::tend_dropped(const DatasetHead& head, Now now, Term recovery, bool is_keeper) {
+  if (rests(now.steady)) return {};
+  recovery_ = recovery;
+  awaits_the_drop_ = false;
   TRY(cuts_.refresh());
-  TRY(check_branch(cuts_.latest()));
   count_to(now.steady);
-  // With no objects at all it was purged already, or is of a restore that never got to its end.
-  const bool has_objects = cuts_.exists() || !TRY(store_->list(folder_of(life_), "", 1)).empty();
-  if (!has_objects) {
-    // Nothing is deleted, since the folder may be mounted at any moment.
-    for (const GroupId group : head.groups) {
-      GroupObjects& objects = objects_of(head, group);
-      objects.manifests = {store_, objects.home.manifests()};
-      TRY(objects.manifests.refresh());
-      if (!objects.manifests.exists()) TRY(objects.tend_pin(Need()));
-    }
-    rest_while_empty_ = std::min(2 * rest_while_empty_, timing_.grace / saves_per_grace);
-    rests_until_ = now.steady + rest_while_empty_;
-    return {};
-  }
-  if (!cuts_.latest().purge_at && may_change && !TRY(may_change())) return {};
-  if (cuts_.latest().count < cuts_.latest().purge_at.value_or(Duration::max())) {
-    TRY(cuts_.change([&](Cuts& next) -> Result<> {
-      TRY(check_branch(next));
-      next.branch = branch_;
-      next.count = count_to(now.steady);
-      if (next.latest) keep_for_grace(next, *std::exchange(next.latest, std::nullopt), now);
-      if (!next.purge_at) next.purge_at = next.count + timing_.grace;
-      return {};
-    }));
-    rests_until_ = now.steady + timing_.grace / saves_per_grace;
-    return {};
-  }
+  if (!cuts_.exists() && TRY(store_->list(folder_of(branch_.life), "", 1)).empty())
+    return rest_while_empty(head, now);
+  awaits_the_drop_ = !is_keeper && !knows_of_the_drop();
+  if (awaits_the_drop_) return {};
+  // O7. Another cluster's forced recoveries say nothing of this directory.
+  if (!is_keeper) recovery_ = std::max(recovery_, cuts_.latest().recovery);
+  TRY(check_recovery(cuts_.latest()));
+  const bool is_over = cuts_.latest().count >= cuts_.latest().purge_at.value_or(Duration::max());
+  return is_over ? purge(head, now) : count_the_grace(now);
+}
 
+Result<> Cutter::tend_given_up(const DatasetHead& head, Now now) {
+  is_given_up_ = true;
+  if (rests(now.steady)) return {};
+  // A purge that was cut short may have removed them.
+  if (!cuts_.refresh() && cuts_.has_vanished()) cuts_ = {store_, cuts_of(branch_)};
+  return tend_dropped(head, now, cuts_.latest().recovery, true);
+}
+
+// With no objects at all it was purged already, or is of a restore that never got to its end.
+// Nothing is deleted, since the folder may be mounted at any moment.
+Result<> Cutter::rest_while_empty(const DatasetHead& head, Now now) {
+  for (const GroupId group : head.groups) {
+    GroupObjects& objects = objects_of(head, group);
+    objects.manifests = {store_, objects.home.manifests()};
+    TRY(objects.manifests.refresh());
+    if (!objects.manifests.exists()) TRY(objects.tend_pin(Need()));
+  }
+  rest_while_empty_ = std::min(2 * rest_while_empty_, timing_.grace / saves_per_grace);
+  rests_until_ = now.steady + rest_while_empty_;
+  return {};
+}
+
+Result<> Cutter::count_the_grace(Now now) {
+  TRY(cuts_.change([&](Cuts& next) -> Result<> {
+    TRY(check_recovery(next));
+    next.recovery = recovery_;
+    next.count = count_to(now.steady);
+    if (next.latest) keep_for_grace(next, *std::exchange(next.latest, std::nullopt), now);
+    if (!next.purge_at) next.purge_at = next.count + timing_.grace;
+    return {};
+  }));
+  rests_until_ = now.steady + timing_.grace / saves_per_grace;
+  return {};
+}
+
+Result<> Cutter::purge(const DatasetHead& head, Now now) {
   for (purging_ = purging_.value_or(0); *purging_ < head.groups.size(); ++*purging_) {
     if (!TRY(purge(objects_of(head, head.groups[*purging_])))) return {};
   }
@@ -278,13 +289,31 @@ Result<> Cutter::tend_dropped(const DatasetHead& head, const MayChange& may_chan
   rests_until_ = now.steady + timing_.grace / saves_per_grace;
   const auto is_pinned = [](const auto& each) { return !each.second.manifest().pins.empty(); };
   if (std::ranges::any_of(groups_, is_pinned)) return {};
-  RARE_PATH("tier: a dropped dataset is purged");
-  TRY(store_->remove(mark_of(life_)));
-  // The cuts come first in a listing, and go last.
-  std::vector<std::string> keys = TRY(store_->list(folder_of(life_), "", SIZE_MAX));
+  RARE_PATH("tier: a branch is purged");
+  // Its keepers' notes are about to go, and any directory must be able to finish this.
+  TRY(mark_branch(*store_, branch_, BranchState::given_up));
   groups_.clear();
-  for (; !keys.empty(); keys.pop_back()) TRY(store_->remove(keys.back()));
+  TRY(remove_own_objects(head));
+  TRY(mark_branch(*store_, branch_, BranchState::purged));
+  TRY(remove_if_purged(*store_, branch_.life));
   rests_until_ = never;
+  return {};
+}
+
+// The cuts go last, since they show that the grace is over.
+Result<> Cutter::remove_own_objects(const DatasetHead& head) {
+  std::vector<std::string> folders{keepers_of(branch_), catalogue_of(branch_)};
+  for (const GroupId group : head.groups) {
+    const Home home{branch_.life, group, branch_.number};
+    folders.insert(folders.end(), {home.snapshots(), home.manifests()});
+  }
+  folders.push_back(cuts_of(branch_));
+  // Another cluster's branch may have groups that this one does not know of.
+  folders.push_back(branch_.number == first_branch ? copies_of(branch_.life) : folder_of(branch_));
+  for (const std::string& folder : folders) {
+    std::vector<std::string> keys = TRY(store_->list(folder, "", SIZE_MAX));
+    for (; !keys.empty(); keys.pop_back()) TRY(store_->remove(keys.back()));
+  }
   return {};
 }
 
@@ -294,11 +323,14 @@ Result<bool> Cutter::purge(GroupObjects& objects) {
     TRY(objects.tend_pin(Need()));
     return true;
   }
-  TRY(objects.manifests.change([](Manifest& next) -> Result<> {
+  TRY(objects.manifests.change([this](Manifest& next) -> Result<> {
+    // The operator has confirmed that no copy of the cluster still needs the tier.
+    if (is_given_up_)
+      std::erase_if(next.pins, [](const auto& pin) { return !pin.copy_at.empty(); });
     next.keep_only_pins();
     return {};
   }));
-  if (TRY(deleters_[objects.home.group].step(*store_, objects.home, objects.manifests)))
+  if (TRY(deleters_[objects.home.group].step(store_, objects.home, objects.manifests)))
     return false;
   TRY(remove_pieces(*store_, objects.home.snapshots(), UINT64_MAX, objects.manifest().pieces()));
   TRY(objects.tend_pin(objects.manifest().kept));

@@ -1,5 +1,5 @@
-// The directory's work for one dataset's tier: making cuts, keeping earlier ones for their grace,
-// and deleting the objects of a dropped dataset after that (O4).
+// The directory's work for one branch of a dataset's tier: making cuts, keeping earlier ones for
+// their grace, and purging the branch once it is dropped or given up and that has passed (O4).
 #pragma once
 
 #include "tier/cut_auditor.h"
@@ -16,16 +16,20 @@ std::optional<Cut> choose_cut(const Candidates& candidates, bool earliest);
 
 class Cutter {
  public:
-  Cutter(const std::shared_ptr<ObjectStore>& store, Life life, const Timing& timing)
-      : store_(store), life_(life), timing_(timing), cuts_(store, cuts_of(life)) {}
+  Cutter(const std::shared_ptr<ObjectStore>& store, Branch branch, const Timing& timing)
+      : store_(store), branch_(branch), timing_(timing), cuts_(store, cuts_of(branch)) {}
 
-  using MayChange =
-      std::function<Result<bool>()>;  // O9. If it is empty, there is no other cluster.
+  // These block. `recovery` is the term of the directory's latest forced one (O7).
+  Result<> run(const DatasetEntries& dataset, Now now, Term recovery = {});
+  // Unless it `is_keeper`, it only goes on with a drop that the branch has been told of.
+  Result<> tend_dropped(const DatasetHead& head, Now now, Term recovery, bool is_keeper);
+  Result<> tend_given_up(const DatasetHead& head, Now now);
 
-  // Blocks. `branch` is the directory's.
-  Result<> run(const DatasetEntries& dataset, Now now, Term branch = {},
-               const MayChange& may_change = {});
+  bool has_a_cut() const { return cuts_.latest().latest.has_value(); }
   bool knows_of_the_drop() const { return cuts_.latest().purge_at.has_value(); }
+  // The last `tend_dropped` found objects, and was not allowed to tell of the drop.
+  bool awaits_the_drop() const { return awaits_the_drop_; }
+  bool rests(Uptime now) const { return now < rests_until_; }
   std::string flaw() const { return auditor_.flaw_in(cuts_.latest()); }
   // It has begun to delete, and should be run again at once.
   bool is_purging() const { return purging_.has_value(); }
@@ -41,28 +45,32 @@ class Cutter {
 
   Duration count_to(Uptime now);
   GroupObjects& objects_of(const DatasetHead& head, GroupId group);
-  Result<> check_branch(const Cuts& cuts) const;
+  Result<> check_recovery(const Cuts& cuts) const;
   Result<> read_cuts(const DatasetHead& head);
   Result<> make_cut(const DatasetEntries& dataset, Now now);
-  bool has_outlived_its_drop(const Cuts& cuts, const Cut& cut) const;
   Result<> audit(const DatasetEntries& dataset);
   Result<std::optional<Cut>> next_cut(const DatasetEntries& dataset);
   Result<std::vector<Piece>> upload_catalogue(const DatasetEntries& dataset);
   void keep_for_grace(Cuts& cuts, Cut cut, Now now);
-  Result<> tend_dropped(const DatasetHead& head, const MayChange& may_change, Now now);
+  Result<> rest_while_empty(const DatasetHead& head, Now now);
+  Result<> count_the_grace(Now now);
+  Result<> purge(const DatasetHead& head, Now now);
+  Result<> remove_own_objects(const DatasetHead& head);
   // Returns whether all that can go has gone.
   Result<bool> purge(GroupObjects& objects);
 
   const std::shared_ptr<ObjectStore> store_;
-  const Life life_;
+  const Branch branch_;
   const Timing timing_;
   Chain<Cuts> cuts_;
   std::map<GroupId, GroupObjects> groups_;
   std::map<GroupId, Deleter> deleters_;
   std::optional<std::size_t> purging_;  // The place of a group in the dataset's list.
-  CutAuditor auditor_{store_, life_};
-  Term branch_;
+  CutAuditor auditor_{store_, branch_};
+  Term recovery_;
   bool checked_ = false;
+  bool awaits_the_drop_ = false;
+  bool is_given_up_ = false;
   Uptime audit_due_ = long_ago;
   std::optional<Counter> counter_;
   std::pair<std::size_t, std::vector<Piece>> catalogue_;  // Of so many entries.

@@ -3,6 +3,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "base/check.h"
+#include "tier/branches.h"
 
 namespace freezeframe::tier {
 namespace {
@@ -19,14 +20,25 @@ bool is_past_all_gaps(const FileRef& file, const Need& kept) {
 
 }  // namespace
 
-Result<bool> Deleter::step(ObjectStore& store, const Home& home, Chain<Manifest>& manifests) {
-  if (!pass_ && manifests.latest().kept == done_) return false;
-  Pass& pass = pass_ ? *pass_ : pass_.emplace(Pass{manifests.latest().kept});
+Result<bool> Deleter::step(const std::shared_ptr<ObjectStore>& store, const Home& home,
+                           Chain<Manifest>& manifests) {
+  const auto kept_by_any_branch = [&]() -> Result<Need> {
+    Need kept = TRY(kept_by_other_branches(store, home));
+    kept.add(manifests.latest().kept);
+    return kept;
+  };
+  if (!pass_) {
+    if (manifests.latest().kept == done_) return false;
+    Need kept = TRY(kept_by_any_branch());
+    if (kept == done_) return false;
+    pass_ = Pass{std::move(kept)};
+  }
+  Pass& pass = *pass_;
   const std::vector<std::string> keys =
-      TRY(store.list(home.files(pass.kind), pass.after, page_keys));
+      TRY(store->list(home.files(pass.kind), pass.after, page_keys));
   // A file of the late log may be claimed by name just before it is uploaded.
   TRY(manifests.refresh());
-  const Need& kept = manifests.latest().kept;
+  const Need kept = TRY(kept_by_any_branch());
 
   bool ended = keys.size() < page_keys;
   // A receipt comes after its file, and goes first.
@@ -35,7 +47,7 @@ Result<bool> Deleter::step(ObjectStore& store, const Home& home, Chain<Manifest>
     ended = ended || (file && is_past_all_gaps(*file, kept));
     if (!file || kept.covers(*file)) continue;
     RARE_PATH("tier: an object is deleted");
-    TRY(store.remove(key));
+    TRY(store->remove(key));
   }
   pass.after = ended ? "" : keys.back();
   if (!ended) return true;

@@ -1,4 +1,4 @@
-// Deletes the files of a group that its manifest no longer keeps, a page at a time.
+// Deletes the files of a group that no branch keeps any longer, a page at a time.
 #pragma once
 
 #include "tier/chain.h"
@@ -9,7 +9,8 @@ namespace freezeframe::tier {
 class Deleter {
  public:
   // Blocks. Returns whether there is more to do.
-  Result<bool> step(ObjectStore& store, const Home& home, Chain<Manifest>& manifests);
+  Result<bool> step(const std::shared_ptr<ObjectStore>& store, const Home& home,
+                    Chain<Manifest>& manifests);
 
  private:
   struct Pass {

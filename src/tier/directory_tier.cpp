@@ -1,6 +1,5 @@
 #include "tier/directory_tier.h"
 
-#include "tier/cutter.h"
 #include "tier/setback.h"
 #include "wire/message.h"
 
@@ -8,18 +7,21 @@ namespace freezeframe::tier {
 
 class DirectoryTier::Cutters {
  public:
-  explicit Cutters(const Host& host) : open_(host.open), timing_(host.timing) {}
+  Cutters(const Host& host, NodeId node)
+      : open_(host.open), timing_(host.timing), run_(host.run), node_(node) {}
 
   struct Outcome {
     bool has_tiers = false;
     bool has_more = false;
+    std::set<Life> branched;
     std::optional<TierStatus> trouble;
   };
 
   // Blocks.
-  Outcome run(const std::vector<SharedBytes>& news, Term branch, const Heard& heard, Now now) {
+  Outcome run(const std::vector<SharedBytes>& news, Term recovery, std::map<Life, Heard> heard,
+              const std::vector<Voucher>& former_writers, Now now) {
     for (const SharedBytes& entry : news) datasets_.take(entry);
-    std::erase_if(cutters_, [this](const auto& each) {
+    std::erase_if(tiers_, [this](const auto& each) {
       return datasets_.all().at(each.first.first).tiered_by != each.first.second;
     });
     Outcome outcome{!datasets_.all().empty()};
@@ -27,66 +29,97 @@ class DirectoryTier::Cutters {
       const std::string& url = dataset.head.tier;
       if (url.empty() || datasets_.is_restoring()) continue;
       const std::pair stay(life, dataset.tiered_by);
-      if (!cutters_.contains(stay)) cutters_.try_emplace(stay, open_(url), life, timing_);
-      Cutter& cutter = cutters_.at(stay).cutter;
-      Warrant& warrant = cutters_.at(stay).warrant;
+      if (!tiers_.contains(stay)) tiers_.try_emplace(stay, open_(url), life, node_, run_, timing_);
+      DatasetTier& tier = tiers_.at(stay);
+      std::ranges::copy(former_writers, std::back_inserter(heard[life].vouchers));
+      const Result<> done = tier.run(dataset, heard[life], now, recovery);
+      outcome.has_more |= done && tier.is_purging();
+      if (tier.unconfirmed_branches() > 0) outcome.branched.insert(life);
       const bool is_dropped = dataset.head.state == Dataset::State::dropped;
-      const Result<> done = cutter.run(
-          dataset, now, branch, [&] { return warrant.renew(heard, is_dropped, now.steady); });
-      outcome.has_more |= done && cutter.is_purging();
-      if (is_dropped && (done ? cutter.knows_of_the_drop()
-                              : setback_of(done.error().code) == Setback::out_of_reach))
-        continue;
-      std::string why = done ? warrant.doubt() : describe_setback(done.error());
-      if (why.empty() && !is_dropped) why = cutter.flaw();
-      if (why.empty()) continue;
+      if (is_dropped && !done && setback_of(done.error().code) == Setback::out_of_reach) continue;
+      std::string why = done ? "" : describe_setback(done.error());
+      if (done && !is_dropped) why = tier.trouble();
+      const std::string request = tier.ask_for_confirmation(dataset.head);
+      if (why.empty() && request.empty()) continue;
       // An error ends only this dataset's round, and hides no other's.
       if (!outcome.trouble) outcome.trouble = {url};
+      const std::string subject =
+          fmt::format("the tier {}, in the cuts of '{}': ", url, dataset.head.name);
+      if (!request.empty()) outcome.trouble->unconfirmed.push_back(subject + request);
       std::string& shown = outcome.trouble->trouble;
-      shown += fmt::format("{}the tier {}, in the cuts of '{}': {}", shown.empty() ? "" : "; ", url,
-                           dataset.head.name, why);
+      if (!why.empty()) shown += fmt::format("{}{}{}", shown.empty() ? "" : "; ", subject, why);
     }
     return outcome;
   }
 
  private:
-  struct Stay {
-    Stay(const std::shared_ptr<ObjectStore>& store, Life life, const Timing& timing)
-        : cutter(store, life, timing), warrant(store, life, timing) {}
-
-    Cutter cutter;
-    Warrant warrant;
-  };
-
   const OpenStore open_;
   const Timing timing_;
+  const Run run_;
+  const NodeId node_;
   TieredDatasets datasets_;
   // By life and `tiered_by`: what one remembers is of no use once its dataset has left the tier.
-  std::map<std::pair<Life, std::size_t>, Stay> cutters_;
+  std::map<std::pair<Life, std::size_t>, DatasetTier> tiers_;
 };
 
-DirectoryTier::DirectoryTier(const Host& host, Network& network, Workers& workers)
-    : host_(host), network_(network), jobs_(workers), cutters_(std::make_shared<Cutters>(host)) {}
+namespace {
 
-void DirectoryTier::on_status(NodeId from, GroupId group, const ReplicaStatus& status) {
-  const bool knows_keepers = status.canvassed && status.canvassed->place;
-  if (knows_keepers) heard_.places[from] = *status.canvassed->place;
-  if (group == directory_group || !status.tier) return;
-  std::vector<Voucher>& vouchers =
-      heard_.vouchers[status.config ? status.config->settings.tier.life : status.life];
-  std::erase_if(vouchers,
-                [&](const Voucher& each) { return each.group == group && each.node == from; });
-  if (status.tier->keeper_run || !knows_keepers) {
-    if (vouchers.size() == vouchers_max) vouchers.pop_back();
-    vouchers.insert(vouchers.begin(), {group, from, status.tier->keeper_run});
-  } else if (!vouchers.empty()) {
-    const FileChunk chunk{.serial = unasked_serial, .vouchers = vouchers};
-    network_.send(peer_of(from), {group, CopyMessage(chunk), status.life});
+// The latest comes first. One place is left for the directory's own.
+void remember(std::vector<Voucher>& vouchers, const Voucher& voucher) {
+  std::erase_if(vouchers, [&](const Voucher& each) {
+    return each.group == voucher.group && each.node == voucher.node;
+  });
+  if (vouchers.size() == vouchers_max - 1) vouchers.pop_back();
+  vouchers.insert(vouchers.begin(), voucher);
+}
+
+}  // namespace
+
+DirectoryTier::DirectoryTier(const Host& host, NodeId node, Network& network, Workers& workers)
+    : host_(host),
+      own_{directory_group, node, host.run.id},
+      network_(network),
+      jobs_(workers),
+      cutters_(std::make_shared<Cutters>(host, node)) {}
+
+// Its own voucher counts only in a branch that has its note.
+void DirectoryTier::vouch(NodeId to, GroupId group, Life life, std::vector<Voucher> vouchers) {
+  vouchers.insert(vouchers.begin(), own_);
+  const FileChunk chunk{.serial = unasked_serial, .vouchers = std::move(vouchers)};
+  network_.send(peer_of(to), {group, CopyMessage(chunk), life});
+}
+
+void DirectoryTier::on_status(NodeId from, GroupId group, const ReplicaStatus& status, Uptime now) {
+  if (group == directory_group) {
+    if (has_tiers_ && status.config && from != own_.node)
+      vouch(from, group, status.life, former_writers_);
+    return;
+  }
+  if (!status.tier) return;
+  const Life life = status.config ? status.config->settings.tier.life : status.life;
+  Heard& heard = heard_[life];
+  if (status.tier->keeper_run) {
+    heard.keeper_at = now;
+    remember(heard.vouchers, {group, from, status.tier->keeper_run});
+    if (branched_.contains(life)) vouch(from, group, status.life, {});
+    return;
+  }
+  vouch(from, group, status.life, heard.vouchers);
+  if (status.tier->failing || status.tier->settings_version == 0) return;
+  // A new tier's first branch need not wait for the next round.
+  if (std::exchange(heard.seeker_at, now) == long_ago) due_ = long_ago;
+  if (status.config && status.config->level < FeatureLevel::release_0_9)
+    heard.earlier_release_at = now;
+}
+
+void DirectoryTier::on_vouchers(std::span<const Voucher> vouchers) {
+  for (auto each = vouchers.rbegin(); each != vouchers.rend(); ++each) {
+    if (*each != own_) remember(former_writers_, *each);
   }
 }
 
-Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch,
-                              Now now) {
+Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer,
+                              Term recovery, Now now) {
   if (!is_writer) trouble_.reset();
   // A new writer has yet to hear the keepers.
   if (!std::exchange(was_writer_, is_writer)) due_ = now.steady + host_.timing.round_pause;
@@ -97,11 +130,13 @@ Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_w
   const auto first = static_cast<std::ptrdiff_t>(std::exchange(entries_taken_, entries.size()));
   jobs_.run(
       Lane::tier_cuts,
-      [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), branch,
-       heard = heard_, now] { return cutters->run(news, branch, heard, now); },
+      [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), recovery,
+       heard = heard_, former = former_writers_,
+       now] { return cutters->run(news, recovery, heard, former, now); },
       [this](Cutters::Outcome outcome) {
         busy_ = false;
         has_tiers_ = outcome.has_tiers;
+        branched_ = std::move(outcome.branched);
         trouble_ = std::move(outcome.trouble);
         if (outcome.has_more) due_ = long_ago;
       });

@@ -1,34 +1,41 @@
-// Runs a cutter for each dataset that has a tier, while this node is the directory's writer.
+// Tends the tier of each dataset that has one, while this node is the directory's writer.
 #pragma once
 
 #include "log/jobs.h"
+#include "tier/dataset_tier.h"
 #include "tier/host.h"
-#include "tier/warrant.h"
 #include "wire/group_messages.h"
 
 namespace freezeframe::tier {
 
 class DirectoryTier {
  public:
-  DirectoryTier(const Host& host, Network& network, Workers& workers);
+  DirectoryTier(const Host& host, NodeId node, Network& network, Workers& workers);
 
-  // O9. It notes the keepers, and tells any other replica of them.
-  void on_status(NodeId from, GroupId group, const ReplicaStatus& status);
+  // O9. It notes the keepers, and tells the other replicas of them.
+  void on_status(NodeId from, GroupId group, const ReplicaStatus& status, Uptime now);
+  // From the directory's writer, so that this node can take over its branches.
+  void on_vouchers(std::span<const Voucher> vouchers);
 
   // `entries` only ever grows. Two writers at once do no harm, since cuts are conditional writes.
-  Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term branch, Now now);
+  Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term recovery, Now now);
 
-  // Set while a dataset's cuts cannot be made, or one of them cannot be restored.
+  // Set while a dataset's cuts cannot be made or restored, or its branch is not confirmed.
   const std::optional<TierStatus>& trouble() const { return trouble_; }
 
  private:
   class Cutters;
 
+  void vouch(NodeId to, GroupId group, Life life, std::vector<Voucher> vouchers);
+
   const Host& host_;
+  const Voucher own_;
   Network& network_;
   storage::Jobs jobs_;
   std::shared_ptr<Cutters> cutters_;  // Only the job touches it.
-  Heard heard_;
+  std::map<Life, Heard> heard_;
+  std::vector<Voucher> former_writers_;
+  std::set<Life> branched_;  // Datasets with more than one open branch.
   std::size_t entries_taken_ = 0;
   bool has_tiers_ = false;
   std::optional<TierStatus> trouble_;

@@ -1,5 +1,7 @@
 #include "tier/group_objects.h"
 
+#include "tier/branches.h"
+
 namespace freezeframe::tier {
 
 using namespace storage;
@@ -19,7 +21,7 @@ GroupObjects::GroupObjects(const std::shared_ptr<ObjectStore>& store, const Home
 
 bool GroupObjects::has_borrowed(const FileRef& file) const {
   const std::optional<Manifest::Pin>& borrowed = manifest().borrowed;
-  return pinned_.covers(file) || (borrowed && borrowed->need().covers(file));
+  return borrowed && borrowed->need().covers(file);
 }
 
 Result<std::optional<GroupObjects::Found>> GroupObjects::find(const FileRef& file,
@@ -70,9 +72,15 @@ Result<GroupObjects::Object> GroupObjects::read(const std::string& key, const Fi
 Result<> GroupObjects::tend_pin(const Need& kept) {
   if (sources_.empty()) return {};
   const TierSettings::Source& source = sources_.front();
-  Chain<Manifest> theirs(store, Home{source.life, source.group}.manifests());
-  TRY(theirs.refresh());
-  if (!theirs.exists()) return {};
+  std::vector<Chain<Manifest>> sources = TRY(manifests_of(store, source.life, source.group));
+  if (sources.empty()) return {};
+  const auto has_the_pin = [&](const Chain<Manifest>& each) {
+    return std::ranges::count(each.latest().pins, source.pin, &Manifest::Pin::id) > 0;
+  };
+  const auto holder = std::ranges::find_if(sources, has_the_pin);
+  Chain<Manifest>& theirs = holder != sources.end() ? *holder : sources.back();
+  Need needed = TRY(kept_by_other_branches(store, home));
+  needed.add(kept);
   std::optional<Manifest::Pin> own;
   TRY(theirs.change([&](Manifest& next) -> Result<> {
     own = manifest().borrowed;
@@ -81,12 +89,11 @@ Result<> GroupObjects::tend_pin(const Need& kept) {
     // The source has lost its manifest, or a version of it.
     if (pin == next.pins.end()) pin = next.pins.insert(pin, *own);
     pin->snapshot.reset();
-    pin->narrow_to(kept);
+    pin->narrow_to(needed);
     own = *pin;
     if (pin->need() == Need()) next.pins.erase(pin);
     return {};
   }));
-  pinned_ = own ? own->need() : Need();
   if (!manifests.exists()) return {};
   return manifests.change([&](Manifest& next) -> Result<> {
     next.borrowed = own;

@@ -35,7 +35,7 @@ class GroupObjects {
   // Checks every byte. Fails as `damaged` if the object is missing too.
   Result<Object> read(const std::string& key, const FileRef& file) const;
 
-  // O5. Makes this group's pin at its source cover what it keeps of that source's files. A pin at
+  // O5. Makes this group's pin at its source cover what any branch keeps of its files. A pin at
   // any earlier source is not its own: that source's heir holds it, for the sake of this one too.
   Result<> tend_pin(const Need& kept);
 
@@ -43,7 +43,6 @@ class GroupObjects {
   bool has_borrowed(const FileRef& file) const;
 
   const std::vector<TierSettings::Source> sources_;
-  Need pinned_;  // A replica of 0.7.0 leaves `borrowed` out of each manifest that it writes.
 };
 
 }  // namespace freezeframe::tier

@@ -102,18 +102,11 @@ void GroupTier::on_peers_run(NodeId peer, std::uint64_t run) {
     next_round_ = long_ago;
 }
 
-void GroupTier::on_peers_release(NodeId peer, bool knows_keepers) {
-  const Voucher voucher{group_, peer};
-  if (knows_keepers) {
-    std::erase_if(peers_vouchers_, [&](const auto& each) { return each.second == voucher; });
-  } else if (peers_vouchers_.insert_or_assign(peer, voucher).second && wants_a_voucher()) {
-    next_round_ = long_ago;
-  }
-}
-
+// A keeper takes them too, since its cluster may have begun a newer branch without it.
 void GroupTier::on_vouchers(std::span<const Voucher> from_the_directory) {
-  if (wants_a_voucher() && from_the_directory.size() <= vouchers_max)
-    directorys_vouchers_.assign(from_the_directory.begin(), from_the_directory.end());
+  if (!worker_ || from_the_directory.size() > vouchers_max) return;
+  if (wants_a_voucher() && directorys_vouchers_.empty()) next_round_ = long_ago;
+  directorys_vouchers_.assign(from_the_directory.begin(), from_the_directory.end());
 }
 
 std::optional<TierStatus> GroupTier::status() const {
@@ -208,7 +201,7 @@ void GroupTier::start_round(Now now) {
                   .host = seat_.host->name,
                   .replicas = config_ ? config_->replicas() : Nodes(),
                   .term = config_ ? config_->term : Term(),
-                  .branch = config_ ? branch_of(*config_) : std::nullopt,
+                  .recovery = config_ ? recovery_of(*config_) : std::nullopt,
                   .files = store_.tree_folder,
                   .base = store_.base,
                   .adoptions = store_.adoptions,

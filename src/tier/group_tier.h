@@ -30,7 +30,6 @@ class GroupTier {
   std::optional<std::uint64_t> keeper_run() const { return status_.keeper_run; }
   bool wants_a_voucher() const { return worker_ && !keeper_run(); }
   void on_peers_run(NodeId peer, std::uint64_t run);
-  void on_peers_release(NodeId peer, bool knows_keepers);
   void on_vouchers(std::span<const Voucher> from_the_directory);
 
   // Call it before the base can rise in this turn.

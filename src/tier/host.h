@@ -3,7 +3,7 @@
 
 #include "base/object_store.h"
 #include "tier/chunk_cache.h"
-#include "tier/keepers.h"
+#include "tier/run.h"
 #include "tier/timing.h"
 
 namespace freezeframe::tier {

@@ -32,9 +32,16 @@ std::uint64_t order_of(Instant instant) {
 }
 
 std::string folder_of(Life life) { return fmt::format("{:016x}/", raw(life)); }
-std::string cuts_of(Life life) { return folder_of(life) + "cuts/"; }
-std::string catalogue_of(Life life) { return folder_of(life) + "catalogue/"; }
-std::string keepers_of(Life life) { return folder_of(life) + "keepers/"; }
+
+std::string folder_of(const Branch& branch) {
+  if (branch.number == first_branch) return folder_of(branch.life);
+  return fmt::format("{}{}{}/", folder_of(branch.life), branch_folder_prefix, raw(branch.number));
+}
+
+std::string branches_of(Life life) { return folder_of(life) + "branches/"; }
+std::string cuts_of(const Branch& branch) { return folder_of(branch) + "cuts/"; }
+std::string catalogue_of(const Branch& branch) { return folder_of(branch) + "catalogue/"; }
+std::string keepers_of(const Branch& branch) { return folder_of(branch) + "keepers/"; }
 std::string copies_of(Life life) { return folder_of(life) + "kept-for-copies/"; }
 std::string mark_of(Life life) { return fmt::format("{}{:016x}", lives_folder, raw(life)); }
 
@@ -43,12 +50,12 @@ std::optional<Life> life_in_mark(std::string_view key) {
   return key == mark_of(life) ? std::optional(life) : std::nullopt;
 }
 
-std::string Home::folder() const { return fmt::format("{}group-{}/", folder_of(life), raw(group)); }
-
-std::string Home::keepers() const { return fmt::format("{}of-{}/", keepers_of(life), raw(group)); }
+std::string Home::folder() const {
+  return fmt::format("{}group-{}/", folder_of(branch()), raw(group));
+}
 
 std::string Home::keeper(NodeId node) const {
-  return fmt::format("{}node-{}", keepers(), raw(node));
+  return fmt::format("{}of-{}/node-{}", keepers_of(branch()), raw(group), raw(node));
 }
 
 std::string Home::copy_mark(std::uint64_t pin) const {
@@ -56,7 +63,7 @@ std::string Home::copy_mark(std::uint64_t pin) const {
 }
 
 std::string Home::files(FileKind kind) const {
-  return folder() + std::array{"history/", "late/", "rollups/"}.at(raw(kind));
+  return Home{life, group}.folder() + std::array{"history/", "late/", "rollups/"}.at(raw(kind));
 }
 
 // A folder for each three days, and in that for each 18 minutes, so that none grows large.

@@ -10,18 +10,30 @@ using storage::FileRef;
 // Each has a folder of its own.
 enum class FileKind : std::uint8_t { history, late, rollups };
 
+// O9. One line of a dataset's manifests, snapshots and cuts.
+enum class BranchNumber : std::uint32_t {};
+constexpr BranchNumber first_branch{};
+
+struct Branch {
+  Life life{};
+  BranchNumber number = first_branch;
+
+  auto operator<=>(const Branch&) const = default;
+};
+
 // Where one group's objects are. The life keeps any two datasets apart, a restored one included.
 struct Home {
   Life life{};
   GroupId group{};
+  BranchNumber branch_number = first_branch;
 
+  Branch branch() const { return {life, branch_number}; }
   std::string folder() const;
   std::string manifests() const { return folder() + "manifests/"; }
   std::string snapshots() const { return folder() + "snapshots/"; }
-  // Their keys are in order of their last instants.
+  // Their keys are in order of their last instants. All branches share them.
   std::string files(FileKind kind) const;
   std::string key_of(const FileRef& file) const;
-  std::string keepers() const;
   std::string keeper(NodeId node) const;
   std::string copy_mark(std::uint64_t pin) const;
 };
@@ -30,9 +42,13 @@ struct Home {
 constexpr std::string_view tier_marker = "freezeframe-tier";
 
 std::string folder_of(Life life);
-std::string cuts_of(Life life);
-std::string catalogue_of(Life life);
-std::string keepers_of(Life life);
+// The first branch has the dataset's folder, and each other one a folder in that.
+constexpr std::string_view branch_folder_prefix = "branch-";
+std::string folder_of(const Branch& branch);
+std::string branches_of(Life life);
+std::string cuts_of(const Branch& branch);
+std::string catalogue_of(const Branch& branch);
+std::string keepers_of(const Branch& branch);
 std::string copies_of(Life life);
 // An empty object for each life, so that a restore need not list everything.
 constexpr std::string_view lives_folder = "datasets/";

@@ -78,6 +78,15 @@ Need Manifest::pinned() const {
   return need;
 }
 
+// A snapshot is whole only once every file beneath its base has a receipt.
+Instant Manifest::whole_base() const {
+  Instant base = inherited_base;
+  for (const Snapshot& each : snapshots) {
+    if (each.awaited.empty()) base = std::max(base, each.base);
+  }
+  return base;
+}
+
 Need Manifest::always_kept() const {
   return {without(kept.spans, returned.spans), kept.late_after, kept.late_files,
           without(kept.rollups, returned.rollups)};
@@ -98,7 +107,7 @@ void Manifest::put(Claim claim) {
 
 // With no snapshot, nothing would hold what an operator has just shortened (O4).
 void Manifest::narrow(const Nodes& replicas, Term latest) {
-  if (latest < std::max(term, branch) || !has_claims_of(replicas) || snapshots.empty()) return;
+  if (latest < std::max(term, recovery) || !has_claims_of(replicas) || snapshots.empty()) return;
   const auto has_left = [&](const Claim& claim) { return !contains(replicas, claim.node); };
   const bool roster_changed = std::erase_if(claims, has_left) > 0;
   Need needed = pinned();
@@ -117,7 +126,7 @@ bool Manifest::add(const Snapshot& snapshot) {
   const auto is_safe = [&](const Piece& piece) {
     return piece.order >= order_of(closed_before) || listed.contains(piece);
   };
-  if (is_past(snapshot.branch) || snapshot.through < closed_before ||
+  if (is_past(snapshot.recovery) || snapshot.through < closed_before ||
       !std::ranges::all_of(snapshot.log, is_safe) ||
       !without(snapshot.need.spans, kept.spans).empty() ||
       !without(snapshot.need.rollups, kept.rollups).empty() ||

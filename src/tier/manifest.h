@@ -14,7 +14,7 @@ struct Cut {
   struct Part {
     GroupId group{};
     Piece snapshot;
-    std::optional<Term> branch;  // The snapshot's.
+    std::optional<Term> recovery;  // The snapshot's.
   };
 
   Instant at = beginning_of_time;
@@ -27,7 +27,7 @@ struct Cut {
   std::vector<Hold> rollup_holds;
 };
 
-// The directory's chain for one dataset.
+// The directory's chain for one branch of a dataset.
 struct Cuts {
   // The last cut before an operator dropped or shortened something.
   struct Earlier {
@@ -45,7 +45,7 @@ struct Cuts {
   std::optional<Duration> purge_at;  // Set once the dataset is dropped.
   std::vector<Piece> catalogue;      // The newest, even if no cut has it. A salvage needs that.
   Duration lateness{};  // The longest. With no fault, a cut may trail a group by so much.
-  Term branch;          // O7. The directory's.
+  Term recovery;        // O7. The term of the directory's latest forced one.
   std::optional<Instant> first_at;  // Of its first cut. Release 0.7.0 leaves it out.
   std::vector<Life> follows;        // As in its DatasetEntries. Likewise.
 };
@@ -84,7 +84,7 @@ struct Manifest {
     std::uint64_t labels_version = 0;
     std::uint64_t sensors = 0;
     std::uint64_t log_bytes = 0;
-    std::optional<Term> branch;  // Release 0.7.0 leaves it out.
+    std::optional<Term> recovery;  // Release 0.7.0 leaves it out.
   };
 
   // O5. A restored dataset reads these files.
@@ -94,7 +94,7 @@ struct Manifest {
     std::vector<FileRef> late_files;
     std::optional<Piece> snapshot;  // Until the restored group runs.
     std::vector<Hold> rollups;
-    std::string copy_at;  // O9. It is for a copy of a replica's disk, which runs in this place.
+    std::string copy_at;  // A copy of a replica's disk made it under release 0.8.0, in this place.
 
     static Pin of(std::uint64_t id, const storage::Base& base);  // Of all its files.
     Need need() const;
@@ -113,8 +113,10 @@ struct Manifest {
   Instant closed_before = beginning_of_time;
   // O5. This group's own pin at its source. Those files may be nowhere else in the tier.
   std::optional<Pin> borrowed;
-  Term branch;    // O7. The latest that a replica has shown.
+  Term recovery;  // O7. The term of the latest forced one that a replica has shown.
   Need returned;  // O8. The part of `kept` that was once let go.
+  // O9. The latest base of a whole snapshot in the branches before this one.
+  Instant inherited_base = beginning_of_time;
 
   const Claim* claim_of(NodeId node) const;
   bool has_claims_of(const Nodes& replicas) const;
@@ -122,11 +124,13 @@ struct Manifest {
   bool awaits_reading(FileName file) const;
   std::set<Piece> pieces() const;
   Need pinned() const;
+  // Every file that was made by then has had a receipt.
+  Instant whole_base() const;
   // Only here does a receipt show that no deletion is on its way.
   Need always_kept() const;
 
-  // Whether a forced recovery has given that branch up.
-  bool is_past(const std::optional<Term>& other) const { return other && *other < branch; }
+  // Whether a forced recovery has given up the history that followed that one.
+  bool is_past(const std::optional<Term>& other) const { return other && *other < recovery; }
 
   void put(Claim claim);
   void take_back(const Need& need);

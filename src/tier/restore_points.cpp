@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "tier/chain.h"
+#include "tier/branches.h"
 #include "tier/pieces.h"
 
 namespace freezeframe::tier {
@@ -17,10 +17,11 @@ Result<Manifest::Snapshot> find_snapshot(const Manifest& manifest, const Home& h
 }
 
 // A dataset that has had no cut yet has none to lose.
-Result<> read_cuts(const std::shared_ptr<ObjectStore>& store, Life life, Chain<Cuts>& cuts) {
+Result<> read_cuts(const std::shared_ptr<ObjectStore>& store, const Branch& branch,
+                   Chain<Cuts>& cuts) {
   TRY(cuts.refresh());
   if (cuts.exists()) return {};
-  const std::string folder = folder_of(life);
+  const std::string folder = folder_of(branch);
   const std::vector<std::string> keys = TRY(store->list(folder, folder + "group", 1));
   if (keys.empty()) return {};
   const std::string group = keys.front().substr(0, keys.front().find('/', folder.size()));
@@ -28,7 +29,7 @@ Result<> read_cuts(const std::shared_ptr<ObjectStore>& store, Life life, Chain<C
   TRY(manifests.refresh());
   TRY(cuts.refresh());
   if (cuts.exists() || manifests.latest().cut == beginning_of_time) return {};
-  return fail(ErrorCode::damaged, "every object in {} is missing", cuts_of(life));
+  return fail(ErrorCode::damaged, "every object in {} is missing", cuts_of(branch));
 }
 
 // Once a dropped dataset's grace is over, its folder keeps only what others have pinned.
@@ -60,30 +61,37 @@ std::vector<Life> lives_with_folders(ObjectStore& store) {
 
 }  // namespace
 
-Result<std::map<Life, Result<Cuts>>> list_datasets(const std::shared_ptr<ObjectStore>& store) {
-  std::map<Life, Result<Cuts>> found;
+Result<std::map<Branch, ListedBranch>> list_datasets(const std::shared_ptr<ObjectStore>& store) {
+  std::map<Branch, ListedBranch> found;
+  const auto add = [&](Life life) -> Result<> {
+    const Branches branches = TRY(search_for_branches(*store, life));
+    for (const auto& [number, state] : branches) {
+      if (state == BranchState::purged) continue;
+      const Branch branch{life, number};
+      const bool is_given_up =
+          state == BranchState::given_up && count_in(branches, BranchState::open) > 0;
+      Chain<Cuts> cuts(store, cuts_of(branch));
+      const Result<> read = read_cuts(store, branch, cuts);
+      if (!read && read.error().code != ErrorCode::damaged) return fail(read.error());
+      if (!read && !is_given_up) found[branch] = {fail(read.error())};
+      if (has_a_cut(cuts.latest())) found[branch] = {cuts.latest(), is_given_up};
+    }
+    return {};
+  };
   const std::vector<std::string> marks = TRY(store->list(std::string(lives_folder), "", SIZE_MAX));
   for (const std::string& mark : marks) {
-    const std::optional<Life> life = life_in_mark(mark);
-    if (!life) continue;
-    Chain<Cuts> cuts(store, cuts_of(*life));
-    const Result<> read = read_cuts(store, *life, cuts);
-    if (!read && read.error().code != ErrorCode::damaged) return fail(read.error());
-    if (!read) found[*life] = fail(read.error());
-    if (has_a_cut(cuts.latest())) found[*life] = cuts.latest();
+    if (const std::optional<Life> life = life_in_mark(mark)) TRY(add(*life));
   }
   // A mark may be lost.
   for (const Life life : lives_with_folders(*store)) {
-    if (std::ranges::binary_search(marks, mark_of(life))) continue;
-    Chain<Cuts> cuts(store, cuts_of(life));
-    if (cuts.refresh() && has_a_cut(cuts.latest())) found[life] = cuts.latest();
+    if (!std::ranges::binary_search(marks, mark_of(life))) std::ignore = add(life);
   }
   return found;
 }
 
-Result<> check_snapshot(const std::shared_ptr<ObjectStore>& store, Life life,
+Result<> check_snapshot(const std::shared_ptr<ObjectStore>& store, const Branch& branch,
                         const Cut::Part& part) {
-  const Home home{life, part.group};
+  const Home home{branch.life, part.group, branch.number};
   Chain<Manifest> manifests(store, home.manifests());
   TRY(manifests.refresh());
   const Manifest::Snapshot listed = TRY(find_snapshot(manifests.latest(), home, part.snapshot));
@@ -92,10 +100,11 @@ Result<> check_snapshot(const std::shared_ptr<ObjectStore>& store, Life life,
   return {};
 }
 
-Result<std::vector<SharedBytes>> read_catalogue(ObjectStore& store, Life life, const Cut& cut) {
+Result<std::vector<SharedBytes>> read_catalogue(ObjectStore& store, const Branch& branch,
+                                                const Cut& cut) {
   std::vector<SharedBytes> entries;
   for (const Piece& piece : cut.catalogue) {
-    const auto some = TRY(load_piece<std::vector<SharedBytes>>(store, catalogue_of(life), piece));
+    const auto some = TRY(load_piece<std::vector<SharedBytes>>(store, catalogue_of(branch), piece));
     entries.insert(entries.end(), some.begin(), some.end());
   }
   return entries;
@@ -116,7 +125,6 @@ Result<PinnedSnapshot> pin_snapshot(const std::shared_ptr<ObjectStore>& store, c
   };
   TRY(manifests.refresh());
   TRY(manifests.change(put_pin));
-  TRY(manifests.repeat());
   return pinned;
 }
 

@@ -9,13 +9,19 @@ namespace freezeframe::tier {
 
 // Every call blocks.
 
-// Those that have a cut, or whose cuts are all damaged or missing, by life.
-Result<std::map<Life, Result<Cuts>>> list_datasets(const std::shared_ptr<ObjectStore>& store);
+struct ListedBranch {
+  Result<Cuts> cuts;
+  bool is_given_up = false;  // An operator has confirmed another, which is still open.
+};
 
-Result<std::vector<SharedBytes>> read_catalogue(ObjectStore& store, Life life, const Cut& cut);
+// Those that have a cut, or whose cuts are all damaged or missing.
+Result<std::map<Branch, ListedBranch>> list_datasets(const std::shared_ptr<ObjectStore>& store);
+
+Result<std::vector<SharedBytes>> read_catalogue(ObjectStore& store, const Branch& branch,
+                                                const Cut& cut);
 
 // Reads all that a restore would of that part of a cut.
-Result<> check_snapshot(const std::shared_ptr<ObjectStore>& store, Life life,
+Result<> check_snapshot(const std::shared_ptr<ObjectStore>& store, const Branch& branch,
                         const Cut::Part& part);
 
 // Whether such a call has failed because the tier lacks something, and not because it is down.

@@ -31,17 +31,13 @@ bool Round::is_absent(const FileRef& file) const {
   return !opened && opened.error().code == ErrorCode::not_found;
 }
 
-// A snapshot is whole only once every file beneath its base has a receipt.
 bool Round::was_evicted(const FileRef& file) const {
   Instant made = file.is_late() || file.is_rollup() ? end_of_time : file.to;
   for (const storage::LateRef& late : in.base->late.files) {
     if (late.file.name == file.name) made = late.logged.greatest;
   }
-  if (!objects.manifests.exists()) return made <= evictable_through;
-  const auto had_it = [=](const Manifest::Snapshot& each) {
-    return each.awaited.empty() && made <= each.base;
-  };
-  return made <= in.evict_through && std::ranges::any_of(objects.manifest().snapshots, had_it);
+  if (!objects.manifests.exists() && made <= evictable_through) return true;
+  return made <= in.evict_through && made <= objects.manifest().whole_base();
 }
 
 void Round::note_missing(const FileRef& file) {

@@ -15,7 +15,7 @@ struct RoundInputs {
   std::string host;
   Nodes replicas;  // In order of position. Empty while it has no current config.
   Term term;
-  std::optional<Term> branch;
+  std::optional<Term> recovery;
   storage::Folder files;  // The disk's alone.
   std::shared_ptr<const storage::Base> base;
   std::uint64_t adoptions = 0;  // When it changes, any part of the base may have.

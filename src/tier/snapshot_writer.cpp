@@ -55,7 +55,7 @@ Result<> SnapshotWriter::run(Round& round, Uploader& uploader) {
   for (const auto& capture : round.in.captures) {
     const Manifest& manifest = round.objects.manifest();
     const auto has_mark = [&](const Manifest::Snapshot& each) {
-      return !manifest.is_past(each.branch) && each.base <= capture->mark &&
+      return !manifest.is_past(each.recovery) && each.base <= capture->mark &&
              capture->mark <= each.through;
     };
     if (capture->mark > manifest.cut && std::ranges::none_of(manifest.snapshots, has_mark)) {
@@ -155,7 +155,7 @@ Result<> SnapshotWriter::write(Round& round, Uploader& uploader, const Capture& 
                               .settings_version = capture.config.settings.version,
                               .labels_version = capture.config.settings.labels_version,
                               .sensors = capture.config.sensors_claimed,
-                              .branch = branch_of(capture.config)};
+                              .recovery = recovery_of(capture.config)};
   if (!TRY(list_awaited(round, uploader, base, base.all_roots(), snapshot.awaited))) return {};
   for (const FileRef& file : snapshot.awaited) {
     if (capture.late_files.contains(file.name)) TRY(uploader.upload(round, file));

@@ -11,7 +11,7 @@ namespace freezeframe::tier {
 class SnapshotWriter {
  public:
   explicit SnapshotWriter(const GroupObjects& objects)
-      : cuts_(objects.store, cuts_of(objects.home.life)) {}
+      : cuts_(objects.store, cuts_of(objects.home.branch())) {}
 
   // Blocks. It also notes which snapshots have become whole, and deletes those that no cut needs.
   Result<> run(Round& round, Uploader& uploader);

@@ -1,55 +1,49 @@
-// O9. Decides whether this run of a replica is a keeper.
+// O9. Decides which branch of a dataset this run may change. It is then a keeper of that branch.
 #pragma once
 
-#include "tier/keepers.h"
-#include "tier/lull.h"
+#include <span>
+
+#include "tier/branches.h"
+#include "tier/run.h"
 
 namespace freezeframe::tier {
 
+// A keeper's note in its branch. Stored as it is.
+struct Keeper {
+  Run run;
+  bool is_sure = true;  // A run of release 0.8.0 writes its note before it is a keeper.
+};
+
+// Every call that gives a Result blocks.
 class Tenure {
  public:
-  Tenure(const std::shared_ptr<ObjectStore>& store, const Home& home, NodeId node, Run run,
-         const Timing& timing)
-      : store_(store), home_(home), node_(node), run_(std::move(run)), timing_(timing) {}
+  // `group` is the directory's for a run that makes cuts.
+  Tenure(std::shared_ptr<ObjectStore> store, Life life, GroupId group, NodeId node, Run run)
+      : store_(std::move(store)), life_(life), self_{group, node, run.id}, run_(std::move(run)) {}
 
-  // What a round knows.
-  struct Facts {
-    const Manifest& manifest;
-    const Nodes& replicas;
-    std::span<const Voucher> vouchers;
-    Uptime now;
-  };
+  // Takes the newest open branch that has a note of this run, or of one that vouches for it. Call
+  // it before each round of changes.
+  Result<> renew(std::span<const Voucher> vouchers);
+  // For a directory for which nobody vouches. It is no keeper yet if another run has come first.
+  // The first branch is taken only if the tier `is_unused`.
+  Result<> begin_a_branch(bool is_unused = false);
 
-  // Blocks. Returns whether this run is a keeper now. Call it before each round of changes.
-  Result<bool> renew(const Facts& facts);
-
-  std::optional<std::uint64_t> run_if_keeper() const {
-    return is_keeper_ ? std::optional(run_.id) : std::nullopt;
-  }
-  // Why it is none, once that is more than a restart or a move explains.
-  const std::string& doubt() const { return doubt_; }
+  std::optional<BranchNumber> branch() const { return branch_; }
+  std::optional<std::uint64_t> run_if_keeper() const { return branch_ ? self_.run : std::nullopt; }
+  const Branches& branches() const { return branches_; }  // As of the last call.
 
  private:
-  Result<bool> decide(const std::optional<Keeper>& last, const Facts& facts);
-  Result<bool> succeed(std::optional<Keeper> last, const Facts& facts);
-  Result<bool> is_unclaimed(const Facts& facts) const;
-  Result<bool> sign(bool is_sure, std::optional<std::uint64_t> ousted = {});
+  Result<bool> has_note_of(BranchNumber number, const Voucher& voucher) const;
+  Result<bool> may_keep(BranchNumber number, std::span<const Voucher> vouchers);
+  Result<> write_note(BranchNumber number);
 
   const std::shared_ptr<ObjectStore> store_;
-  const Home home_;
-  const NodeId node_;
+  const Life life_;
+  const Voucher self_;
   const Run run_;
-  const Timing timing_;
-  const Keepers keepers_{store_, home_.life};
-  Lull lull_{timing_};
-  bool is_keeper_ = false;
-  bool was_ousted_ = false;
-  bool had_a_note_ = false;
-  bool was_cleared_ = false;  // An operator has deleted that note.
-  bool only_waits_ = false;   // For a lull, of which it has seen no break.
-  std::optional<Uptime> signed_at_;
-  std::optional<Uptime> in_doubt_since_;
-  std::string doubt_;
+  Branches branches_;
+  std::optional<BranchNumber> branch_;
+  std::optional<BranchNumber> beginning_;  // Until it is known whose that branch is.
 };
 
 }  // namespace freezeframe::tier

@@ -1,6 +1,7 @@
 #include "tier/tier_files.h"
 
 #include "base/check.h"
+#include "tier/branches.h"
 
 namespace freezeframe::tier {
 namespace {
@@ -108,7 +109,7 @@ Result<Bytes> TierFiles::fetch(const FileRef& ref, ObjectStore::Range range) {
 // Only an object that was let go is gone for good. An operator may put any other back, so no span
 // must be written off for it.
 Error TierFiles::explain_absence(const FileRef& ref) {
-  const auto manifests = store_->list(homes_.front().manifests(), "", 1);
+  const auto manifests = manifests_of(store_, homes_.front().life, homes_.front().group);
   if (!manifests) return note_outage(manifests.error().message);
   if (manifests->empty()) return note_outage("it has nothing of this group. Is it mounted?");
   const std::lock_guard lock(mutex_);

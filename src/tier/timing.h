@@ -19,8 +19,6 @@ struct Timing {
 
   // Each replica leaves a task to the one before it in the roster for this long.
   Duration stagger() const { return 2 * round_pause; }
-  // O9. A cluster that runs stores a snapshot sooner than this.
-  Duration lull() const { return snapshot_every + 2 * stagger(); }
   // A replica that has restarted is a keeper again sooner than this.
   Duration doubt_after() const { return 3 * stagger(); }
   // Work that has waited this long is an alert.

@@ -34,10 +34,12 @@ class Worker {
   RoundOutcome run(const RoundInputs& inputs);
 
  private:
+  Result<> renew_tenure(const RoundInputs& inputs);
   Result<> read_manifest(Round& round);
-  Result<> renew_tenure(Round& round);
+  Result<> check_is_the_right_store(Round& round);
+  Result<> prepare(Round& round);
   void work_as_a_keeper(Round& round);
-  Result<> work_in_doubt(Round& round);
+  Result<> work_as_a_seeker(Round& round);
   Result<> claim(Round& round);
   Result<> tend_pin(Round& round);
   Result<> audit(Round& round);
@@ -48,16 +50,18 @@ class Worker {
   Note note_;
   const storage::Folder folder_;
   const std::shared_ptr<TierFiles> files_;
-  GroupObjects objects_;
+  std::optional<GroupObjects> objects_;  // Of its branch. Never empty.
   const std::string place_;
   Tenure tenure_;
   bool checked_ = false;
+  bool had_a_manifest_ = false;  // In its last round, its own or another branch's.
+  std::optional<Uptime> seeking_since_;
   Uptime pin_due_ = long_ago;
   Uptime note_due_ = long_ago;
   std::pair<std::string, Uptime> lost_manifest_{"", long_ago};  // It is reported until then.
   ReturnedSpans returned_;
   Uploader uploader_;
-  SnapshotWriter snapshots_{objects_};
+  SnapshotWriter snapshots_{*objects_};
   Evictor evictor_;
   Auditor auditor_{note_.audited};
   Deleter deleter_;

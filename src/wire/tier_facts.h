@@ -32,7 +32,7 @@ struct TierSettings {
 struct Voucher {
   GroupId group{};
   NodeId node{};
-  std::optional<std::uint64_t> run;  // Empty if its release knows nothing of keepers.
+  std::optional<std::uint64_t> run;  // A keeper's note in the tier must name this run.
 
   bool operator==(const Voucher&) const = default;
 };
@@ -53,6 +53,8 @@ struct TierStatus {
   std::uint64_t uploaded_bytes = 0;
   std::uint64_t evicted_bytes = 0;
   std::optional<std::uint64_t> keeper_run;  // O9. Set if it may change the tier.
+  // O9. From the directory: what the operator must confirm, for each dataset that waits for that.
+  std::vector<std::string> unconfirmed;
 };
 
 }  // namespace freezeframe

@@ -2,6 +2,7 @@
 #include "base/check.h"
 #include "base/object_store.h"
 #include "runtime/object_stores/s3_answers.h"
+#include "tier/branches.h"
 #include "tier/cutter.h"
 
 using namespace freezeframe;
@@ -18,6 +19,8 @@ void read_as_text(const std::string& text) {
         "a key has its span");
   if (const auto piece = tier::piece_in(text))
     CHECK(tier::piece_in(key_of("", *piece)) == piece, "a key has its piece");
+  if (const auto branch = tier::branch_in_label(text))
+    CHECK(tier::branch_in_label(tier::label_of("", *branch)) == branch, "a label has its branch");
   std::ignore = tier::number_in(text);
   std::ignore = tier::life_in_mark(text);
 }

@@ -283,6 +283,19 @@ tests:
       - eval_time: 90m
         alertname: FreezeframeDiskFilling
 
+  - name: a branch of a tier waits for its confirmation, and gets it
+    interval: 15s
+    input_series:
+      - {series: 'freezeframe_tier_unconfirmed_datasets{job="freezeframe",instance="a",group="directory"}', values: 0x3 1x20 0x20}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: FreezeframeTierUnconfirmed
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A dataset has several branches in its tier, so nothing is deleted there. Run `freezeframe status`."}
+      - eval_time: 8m
+        alertname: FreezeframeTierUnconfirmed
+
   - name: a tier fails for a moment, and then for good
     interval: 15s
     input_series:

@@ -8,8 +8,8 @@ import pytest
 from harness import Cluster, eventually
 from nodes import dead, kill_nodes, settle, start_nodes
 from object_stores import KEY, SECRET, Folder, MakeStore, Minio, Seaweed
-from tiers import (Site, answers, await_cut, await_eviction, fill, local_blocks, metric, site,
-                   troubles)
+from tiers import (Site, answers, await_cut, await_eviction, confirm, fill, local_blocks, metric,
+                   site, troubles)
 from usage import EXPIRED, digest, digests, now, picture, save
 
 __all__ = ["site"]
@@ -157,6 +157,7 @@ def test_damage_to_the_only_copy_is_named_and_nothing_is_written_off(site: Site)
     start_nodes(cluster, 1)
     cluster("verify", now(), "--wait", "60s")
     flip_a_byte(damaged)
+    confirm(cluster)
     eventually(lambda: not troubles(cluster))
     assert eventually(lambda: answers(cluster, written)) == before
 

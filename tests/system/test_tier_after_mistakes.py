@@ -5,7 +5,7 @@ from harness import eventually
 from nodes import kill_nodes, settle, start_nodes
 from test_backup_earlier_copies import await_expiry
 from test_tier_restore import restore
-from tiers import Site, await_cut, listing, site
+from tiers import Site, await_cut, confirm, listing, site
 from usage import now, picture, save
 
 __all__ = ["site"]
@@ -56,6 +56,8 @@ def test_the_next_writer_of_the_directory_tells_of_a_drop(site: Site, all_restar
             start_nodes(cluster, *cluster.nodes)
             settle(cluster)
         cluster.kill(writer)
+    if all_restart:  # Nothing tells these nodes from a copy.
+        confirm(cluster)
     eventually(lambda: listing(cluster, store)["earlier"])
 
 

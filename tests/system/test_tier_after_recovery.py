@@ -7,9 +7,8 @@ import pytest
 from harness import Cluster, Program, eventually
 from nodes import kill_nodes, settle, start_nodes
 from object_stores import Folder
-from test_tier_cuts import remove
 from test_tier_restore import restore
-from tiers import Site, answers, await_cut, await_eviction, fill, listing, site
+from tiers import Site, answers, await_cut, await_eviction, confirm, fill, listing, site
 from usage import EXPIRED, digests, now, picture, save
 
 __all__ = ["site"]
@@ -24,14 +23,9 @@ def split_off(site: Site, cluster: Cluster, store: Folder) -> Cluster:
     for node in 0, 1:
         shutil.move(cluster.data_dir(node), away.data_dir(node))
     shutil.copytree(cluster.data_dir(2), away.data_dir(2))
-    # They stand for nodes that have not moved, so the tier must not take them for a copy.
-    of_node_2 = {path: path.read_bytes() for path in store.path.glob("*/keepers/*/node-2")}
-    remove(store, "*/keepers")
     start_nodes(away, 0, 1, 2)
     await_cut(away, store, eventually(lambda: save(away, "relay", -1)))
     away.kill(2)
-    for path, keeper in of_node_2.items():
-        path.write_bytes(keeper)
     return away
 
 
@@ -50,13 +44,13 @@ def test_the_cuts_are_those_of_the_recovered_history(site: Site, runs_on: bool) 
         eventually(lambda: cluster("recover", "--trust-disks"))
         cluster("dataset", "set", "live", "--retention", "forever")
         settle(cluster)
-        if runs_on:
-            cluster.kill(0)  # The first replica of the other side is now the quickest to upload.
-            eventually(lambda: "given up" in away("status", expect=None).stdout)
-        await_cut(cluster, store, stamp := save(cluster, "relay", 1))
+        await_cut(cluster, store, stamp := save(cluster, "relay", 1), 2 if runs_on else 1)
+        assert "branches" in cluster("restore", "--from", store.url, expect=2).stderr
+        Program.close(away)
+        confirm(cluster)
         restore(new := site.cluster(store), store)
         assert [each["values"]["v"] for each in picture(new, stamp)] == [1]
-        assert listing(cluster, store)["earlier"]
+        eventually(lambda: listing(cluster, store)["earlier"])
     finally:
         Program.close(away)
 
@@ -101,6 +95,7 @@ def test_a_span_that_comes_back_with_its_files_is_uploaded_again(site: Site) -> 
     cluster("dataset", "set", "live", "--retention", "forever")
     for _ in range(2):
         await_cut(cluster, store, eventually(lambda: save(cluster, "relay")))
+    confirm(cluster)
     cluster.close()
     restore(new := site.cluster(store), store)
     assert answers(new, written) == before

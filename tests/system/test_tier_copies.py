@@ -1,64 +1,19 @@
 """A copy of a cluster's disks has the original's identity, and must not harm their tier."""
 
-import contextlib
 import shutil
-from collections.abc import Callable, Iterator
 
-import pytest
-from harness import PATIENCE_S, Cluster, Program, eventually
-from known_bugs import known_bug
+from harness import Cluster, Program, eventually
 from nodes import kill_nodes, settle, start_nodes
 from object_stores import Folder
-from test_spreading import Machines
 from test_tier_cuts import remove
 from test_tier_restore import restore
-from tiers import Site, answers, await_cut, await_eviction, fill, listing, site, troubles
+from tiers import (Site, answers, await_cut, await_eviction, branch_of, confirm, fill, listing,
+                   metric, site, troubles)
 from usage import EXPIRED, digests, now, picture, save
 
 __all__ = ["site"]
 
-Where = Callable[[Machines], str]  # Gives a cluster file.
-
-
-def on_other_hosts(cluster: Machines) -> str:
-    return cluster.file.read_text().replace(f"{cluster.network}.", f"{cluster.network}.1")
-
-
-def on_other_ports(cluster: Machines) -> str:
-    return cluster.file.read_text().replace(":74", ":76")
-
-
-def at_the_same_addresses(cluster: Machines) -> str:
-    return cluster.file.read_text()
-
-
-@contextlib.contextmanager
-def copy_of(site: Site, cluster: Machines, where: Where,
-            has_keepers: bool = True) -> Iterator[Cluster]:
-    """The original is left stopped. Release 0.7.0 left no keepers."""
-    kill_nodes(cluster, *cluster.nodes)
-    if not has_keepers:
-        remove(site.folder(), "*/keepers")
-    copy = Cluster(shutil.copytree(cluster.dir, site.path / "copy"))
-    copy.file.write_text(where(cluster))
-    try:
-        start_nodes(copy, *cluster.nodes)
-        yield copy
-    finally:
-        Program.close(copy)
-
-
-def cut_of(cluster: Cluster, store: Folder) -> str:
-    [dataset] = listing(cluster, store)["datasets"]
-    return str(dataset["at"])
-
-
-def keepers_in(store: Folder) -> set[bytes]:
-    return {path.read_bytes() for path in store.path.glob("*/keepers/of-?/node-?")}
-
-
-def await_keepers(store: Folder, place: str, count: int) -> None:
-    eventually(lambda: sum(place.encode() in each for each in keepers_in(store)) == count)
+USAGE = 2
 
 
 def await_new_cut(cluster: Cluster, store: Folder) -> None:
@@ -67,184 +22,99 @@ def await_new_cut(cluster: Cluster, store: Folder) -> None:
     await_cut(cluster, store, now())
 
 
-def await_takeover(cluster: Cluster, store: Folder) -> None:
-    """With nobody to vouch for it, it first waits for a lull."""
-    folder = f"{cluster.dir.name}/node-".encode()
-    eventually(lambda: any(folder in each for each in keepers_in(store)))
-    await_new_cut(cluster, store)
+def value_at(cluster: Cluster, stamp: str, dataset: str) -> float:
+    [relay] = picture(cluster, stamp, "--dataset", dataset, "--sensors", "relay")
+    return float(relay["values"]["v"])
 
 
-@pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
-def test_a_copy_neither_deletes_nor_stores_anything(site: Site, where: Where) -> None:
-    cluster = site.tiered(store := site.folder(), spares=1)
+def test_a_clone_with_the_same_addresses_and_paths_takes_nothing_from_its_original(
+        site: Site) -> None:
+    cluster = site.tiered(store := site.folder())
     written = fill(cluster)
     before = answers(cluster, written)
-    await_eviction(cluster, 0, 1, 2)
-    await_cut(cluster, store, written.end)
-    with copy_of(site, cluster, where) as copy:
-        cut, objects = cut_of(cluster, store), set(store.path.glob("*/group-0/[hs]*/**/*"))
-        eventually(lambda: save(copy, "relay", -1))
-        eventually(lambda: copy("replace", 0))
-        eventually(lambda: copy("dataset", "set", "live", "--retention", "1s", "--yes"))
-        eventually(lambda: digests(copy, written.end) == [EXPIRED] * 3)
-        eventually(lambda: "may be a copy" in copy.log(3))
-        copy("dataset", "drop", "live", "--yes")
-        assert set(store.path.glob("*/group-0/[hs]*/**/*")) == objects
-        assert cut_of(cluster, store) == cut
-        start_nodes(cluster, *cluster.nodes)
-        settle(cluster)
-        await_cut(cluster, store, stamp := save(cluster, "relay", 1))
-    assert answers(cluster, written) == before
-    restore(cluster, store, "--dataset", "live", "--as", "back")
-    [relay] = picture(cluster, stamp, "--dataset", "back", "--sensors", "relay")
-    assert relay["values"]["v"] == 1
-
-
-@pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
-def test_the_original_deletes_nothing_that_a_copy_has_evicted(site: Site, where: Where) -> None:
-    cluster = site.tiered(store := site.folder())
-    # With any less, the log is not rewritten.
-    cluster("dataset", "create", "brief", "--retention", "61s", "--tier", store.url,
-            "--local-retention", "0s")
-    written = fill(cluster, dataset="brief")
-    before = answers(cluster, written, "--dataset", "brief")
     await_eviction(cluster)
-    with copy_of(site, cluster, where) as copy:
-        eventually(lambda: copy("dataset", "set", "brief", "--retention", "forever"))
-        eventually(lambda: list(store.path.glob("*/kept-for-copies/*")))
-        start_nodes(cluster, *cluster.nodes)
-        eventually(lambda: "a copy of this cluster's disks" in troubles(cluster))
-        eventually(lambda: cluster("at", written.end, "--dataset", "brief", expect=4), 240)
-        for _ in range(3):
-            await_cut(cluster, store, now(), 2)
-        assert answers(copy, written, "--dataset", "brief") == before
-    remove(store, "*/kept-for-copies")
-    eventually(lambda: not store.files() and not troubles(cluster))
+    await_cut(cluster, store, written.end)
+    kill_nodes(cluster, *cluster.nodes)
+    shutil.copytree(original := cluster.dir.rename(site.path / "original"), cluster.dir)
+    objects = set(store.path.glob("*/group-0/[hs]*/**/*"))
 
-
-@pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
-def test_a_copy_takes_the_originals_place_once_the_operator_says_so(
-        site: Site, where: Where) -> None:
-    cluster = site.tiered(store := site.folder())
-    await_cut(cluster, store, now())
-    with copy_of(site, cluster, where) as moved:
-        eventually(lambda: "/keepers/ in the tier" in troubles(moved))
-        remove(store, "*/keepers")
-        await_takeover(moved, store)
-        eventually(lambda: not troubles(moved))
-
-
-@pytest.mark.parametrize("where", [on_other_hosts, on_other_ports])
-def test_a_copy_is_known_though_the_tier_has_no_keepers_yet(site: Site, where: Where) -> None:
-    cluster = site.tiered(store := site.folder())
-    await_cut(cluster, store, now())
-    with copy_of(site, cluster, where, has_keepers=False) as copy:
-        cut = cut_of(cluster, store)
-        eventually(lambda: save(copy, "relay"))
-        eventually(lambda: "in the cuts of 'live': this node may be a copy" in troubles(copy))
-        assert cut_of(cluster, store) == cut
-        start_nodes(cluster, *cluster.nodes)
-        await_takeover(cluster, store)
-
-
-@pytest.mark.parametrize("where", [on_other_hosts, at_the_same_addresses])
-def test_a_group_that_a_copy_has_added_does_not_stop_the_originals(
-        site: Site, where: Where) -> None:
-    cluster = site.tiered(store := site.folder())
-    await_cut(cluster, store, now())
-    new_class = "dataset", "set", "live", "--class", "slow", "--lateness", "100ms"
-    with copy_of(site, cluster, where) as copy:
-        eventually(lambda: copy(*new_class))
-        eventually(lambda: "may be a copy" in troubles(copy))
     start_nodes(cluster, *cluster.nodes)
-    eventually(lambda: cluster(*new_class))
-    await_new_cut(cluster, store)
+    eventually(lambda: cluster("dataset", "set", "live", "--retention", "1s", "--yes"))
+    await_cut(cluster, store, eventually(lambda: save(cluster, "relay", -1)))
+    eventually(lambda: digests(cluster, written.end) == [EXPIRED] * 3)
+    refused = cluster("restore", "--from", store.url, "--dataset", "live", "--as", "x",
+                      expect=USAGE)
+    assert "2 branches" in refused.stderr
+    cluster("dataset", "drop", "live", "--yes")
+    cluster("dataset", "create", "live")  # `status` goes by it.
+    eventually(lambda: "--dropped" in troubles(cluster))
+    assert objects <= set(store.path.glob("*/group-0/[hs]*/**/*"))
+    kill_nodes(cluster, *cluster.nodes)
+
+    shutil.rmtree(cluster.dir)
+    original.rename(cluster.dir)
+    start_nodes(cluster, *cluster.nodes)
+    await_cut(cluster, store, stamp := eventually(lambda: save(cluster, "relay", 1)))
+    assert answers(cluster, written) == before
+    confirm(cluster)
+    restore(cluster, store, "--dataset", "live", "--as", "back")
+    assert value_at(cluster, stamp, "back") == 1
+    assert answers(cluster, written, "--dataset", "back") == before
 
 
-def test_nodes_that_move_one_at_a_time_need_no_operator(site: Site) -> None:
-    cluster = site.tiered(store := site.folder())
-    await_cut(cluster, store, now())
-    for node in cluster.nodes:
-        cluster.kill(node)
-        cluster.data_dir(node).symlink_to(cluster.data_dir(node).rename(site.path / f"new-{node}"))
-        start_nodes(cluster, node)
-        [keeper] = store.path.glob(f"*/keepers/of-0/node-{node}")
-        eventually(lambda: f"new-{node}".encode() in keeper.read_bytes())
-        settle(cluster)
-    await_cut(cluster, store, now())
-
-
-def test_an_image_of_the_disks_at_other_addresses_is_no_keeper(site: Site) -> None:
-    """The folders themselves stand for the image, since it has their birth times."""
+def test_a_copy_and_its_original_each_have_their_own_cuts(site: Site) -> None:
     cluster = site.tiered(store := site.folder())
     await_cut(cluster, store, now())
     kill_nodes(cluster, *cluster.nodes)
-    keepers, cut = keepers_in(store), cut_of(cluster, store)
-    cluster.file.write_text(on_other_hosts(cluster))
-    start_nodes(cluster, *cluster.nodes)
-    eventually(lambda: save(cluster, "relay"))
-    eventually(lambda: "in the cuts of 'live': this node may be a copy" in troubles(cluster)
-               or keepers_in(store) != keepers, PATIENCE_S)
-    assert (keepers_in(store), cut_of(cluster, store)) == (keepers, cut)
+    copy = Cluster(shutil.copytree(cluster.dir, site.path / "copy"))
+    copy.file.write_text(cluster.file.read_text().replace(":74", ":76"))
+    try:
+        for each in copy, cluster:
+            start_nodes(each, *cluster.nodes)
+            # Each adds a group, and the two get one id.
+            eventually(lambda: each("dataset", "set", "live", "--class", "slow",
+                                    "--lateness", "100ms"))
+        eventually(lambda: save(copy, "relay", -1))
+        await_cut(cluster, store, stamp := eventually(lambda: save(cluster, "relay", 1)), 2)
+        for name, each, value in ("copied", copy, -1), ("real", cluster, 1):
+            restore(cluster, store, "--dataset", branch_of(each), "--as", name)
+            assert value_at(cluster, stamp, name) == value
+    finally:
+        Program.close(copy)
 
 
-def test_nodes_that_get_new_addresses_in_their_upgrade_need_no_operator(site: Site) -> None:
+def test_nodes_that_all_move_upload_at_once_though_the_tier_has_no_keepers(site: Site) -> None:
+    """Release 0.7.0 left no keepers, and no marks of branches."""
     cluster = site.tiered(store := site.folder())
     await_cut(cluster, store, now())
     kill_nodes(cluster, *cluster.nodes)
-    remove(store, "*/keepers")  # As under 0.7.0.
-    cluster.file.write_text(on_other_hosts(cluster))
+    for folder in "*/keepers", "*/branches":
+        remove(store, folder)
+    shutil.copytree(cluster.dir.rename(site.path / "old-disks"), cluster.dir)
+    cluster.file.write_text(cluster.file.read_text().replace(":74", ":76"))
     start_nodes(cluster, *cluster.nodes)
-    await_keepers(store, f"{cluster.network}.11:", 1)
     await_new_cut(cluster, store)
+    old, new = (each["name"] for each in listing(cluster, store)["datasets"])
+    assert (old[-2:], new) == (".0", branch_of(cluster))
+    for label in "live", new[:-2], f"{new}x":
+        cluster("backup", "--confirm", store.url, "--dataset", label, expect=USAGE)
+    assert any(metric(cluster, node, "tier_unconfirmed_datasets") for node in cluster.nodes)
+    confirm(cluster)
+    eventually(lambda: [each["name"] for each in listing(cluster, store)["earlier"]] == [old])
+    assert [each["name"] for each in listing(cluster, store)["datasets"]] == ["live"]
 
 
-def test_the_directory_vouches_for_a_group_whose_folders_were_all_copied(site: Site) -> None:
+def test_nodes_that_restart_while_another_runs_need_no_operator(site: Site) -> None:
     cluster = site.tiered(store := site.folder(), groups=2)
     await_cut(cluster, store, now())
-    await_keepers(store, "node-", 6)
-    nodes = [int(path.name[-1]) for path in store.path.glob("*/keepers/of-0/node-?")]
-    kill_nodes(cluster, *nodes)
-    for node in nodes:
-        shutil.copytree(cluster.data_dir(node), site.path / f"new-{node}")
-        shutil.rmtree(cluster.data_dir(node))
-        cluster.data_dir(node).symlink_to(site.path / f"new-{node}")
-    start_nodes(cluster, *nodes)
+    for group in 0, 1:
+        notes = {int(path.name[-1]): path
+                 for path in store.path.glob(f"*/keepers/of-{group}/node-?")}
+        before = {node: path.read_bytes() for node, path in notes.items()}
+        assert len(notes) == 3
+        kill_nodes(cluster, *notes)
+        start_nodes(cluster, *notes)
+        eventually(lambda: all(notes[node].read_bytes() != before[node] for node in notes))
+        settle(cluster)
     await_new_cut(cluster, store)
-
-
-def test_a_group_is_added_on_spares_after_the_other_nodes_have_moved(site: Site) -> None:
-    cluster = site.tiered(store := site.folder(), spares=3)
-    await_cut(cluster, store, now())
-    for node in range(3):
-        cluster.kill(node)
-        old, new = (f"{cluster.network}.{machine}:" for machine in (node + 1, node + 21))
-        cluster.file.write_text(cluster.file.read_text().replace(old, new))
-        start_nodes(cluster, node)
-        await_keepers(store, new, 1)
-    eventually(lambda: cluster("at", "now"))
-    cluster("rebalance", "--add-groups", 1)
-    await_new_cut(cluster, store)
-
-
-@known_bug("a clone is taken for a restart, and makes the cuts", fails_at="== keepers")
-def test_a_clone_with_the_same_addresses_and_paths_is_no_keeper(site: Site) -> None:
-    cluster = site.tiered(store := site.folder())
-    await_keepers(store, "node-", 3)
-    kill_nodes(cluster, *cluster.nodes)
-    shutil.copytree(cluster.dir.rename(site.path / "original"), cluster.dir)
-    keepers = keepers_in(store)
-    start_nodes(cluster, *cluster.nodes)
-    eventually(lambda: keepers_in(store) != keepers or "may be a copy" in cluster.log(0))
-    assert keepers_in(store) == keepers
-
-
-@known_bug("it is taken for a copy, and waits for the operator", fails_at="not in troubles")
-def test_nodes_that_all_get_new_disks_in_their_upgrade_need_no_operator(site: Site) -> None:
-    cluster = site.tiered(store := site.folder())
-    await_cut(cluster, store, now())
-    with copy_of(site, cluster, at_the_same_addresses, has_keepers=False) as moved:
-        cut = cut_of(cluster, store)
-        eventually(lambda: save(moved, "relay"))
-        eventually(lambda: "may be a copy" in troubles(moved) or cut_of(cluster, store) != cut)
-        assert "may be a copy" not in troubles(moved)
+    assert not list(store.path.glob("*/branch-*"))

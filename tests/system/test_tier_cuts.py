@@ -100,7 +100,7 @@ def test_a_folder_that_is_mounted_late_gets_cuts(site: Site, late: int) -> None:
     [folder] = cluster.json("dataset", "set", "live", "--tier", "file:///proc/self/cwd/mount",
                             "--json")["tier_folders"]
     eventually(lambda: any(list((home / "mount").glob(f"{folder}cuts/*")) for home in homes))
-    eventually(lambda: list(homes[0].glob(f"{folder}group-0/snapshots/*")))
+    eventually(lambda: (homes[0] / "freezeframe-tier").exists())
     for home in homes[:late]:
         (site.path / "link").symlink_to(store.path)
         (site.path / "link").replace(home / "mount")

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import re
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -135,6 +136,22 @@ def await_eviction(cluster: Cluster, *nodes: int) -> None:
 def troubles(cluster: Cluster) -> str:
     status = cluster.json("status", "--json", "--all", expect=None)
     return "\n".join(line for line in status["warnings"] if "tier" in line)
+
+
+def confirmation(cluster: Cluster) -> list[str]:
+    """The arguments of the command that `status` asks for."""
+    command = re.compile(r"`freezeframe (backup --confirm .*?)`")
+    asked = eventually(lambda: command.findall(troubles(cluster)))
+    return str(asked[0]).split()
+
+
+def branch_of(cluster: Cluster) -> str:
+    return confirmation(cluster)[4]
+
+
+def confirm(cluster: Cluster) -> None:
+    cluster(*confirmation(cluster))
+    eventually(lambda: "--confirm" not in troubles(cluster))
 
 
 def listing(cluster: Cluster, store: Store) -> Any:

@@ -59,6 +59,11 @@ Result<Outcome> list(const std::filesystem::path& folder);
 // Reads every byte. `mismatch` names a file that is damaged or missing.
 Result<Outcome> check(const std::filesystem::path& folder);
 
+// O9. Gives up every other branch of that dataset in a tier; or all, if the dataset `is_dropped`.
+// Returns how many.
+Result<std::size_t> confirm_branch(const std::string& url, const std::string& label,
+                                   bool is_dropped);
+
 // The earlier copies that meet every condition which is given.
 struct Pruning {
   Choice choice;

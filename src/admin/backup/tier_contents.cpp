@@ -5,11 +5,13 @@
 #include "runtime/clock.h"
 #include "runtime/object_stores/open_store.h"
 #include "text/time_text.h"
-#include "tier/chain.h"
+#include "tier/branches.h"
 #include "tier/pieces.h"
 
 namespace freezeframe::backup {
 namespace {
+
+using tier::Branch;
 
 constexpr std::size_t tier_threads_max = 32;
 // A running dataset lets its snapshots go as it makes later cuts.
@@ -35,11 +37,11 @@ std::string with_life(const std::string& name, Life life) {
   return fmt::format("{}@{:016x}", name, raw(life));
 }
 
-Result<const Dataset*> read_entries(ObjectStore& store, Life life, const tier::Cut& cut,
+Result<const Dataset*> read_entries(ObjectStore& store, const Branch& branch, const tier::Cut& cut,
                                     Contents& into) {
-  TRY(into.add_entries(TRY(tier::read_catalogue(store, life, cut))));
+  TRY(into.add_entries(TRY(tier::read_catalogue(store, branch, cut))));
   if (into.catalog.datasets.size() == 1) return &into.catalog.datasets.begin()->second;
-  return fail(ErrorCode::mismatch, "{} has no catalogue of one dataset", tier::folder_of(life));
+  return fail(ErrorCode::mismatch, "{} has no catalogue of one dataset", tier::folder_of(branch));
 }
 
 using Snapshots = std::vector<tier::Manifest::Snapshot>;
@@ -52,15 +54,15 @@ Result<Snapshots> snapshots_of(const std::shared_ptr<ObjectStore>& store, const 
 
 // Each group's newest snapshot that goes with this catalogue, whether or not the others have got as
 // far. It fails as `expired` if a group has none.
-Result<tier::Cut> cut_for_salvage(const std::shared_ptr<ObjectStore>& store, Life life,
+Result<tier::Cut> cut_for_salvage(const std::shared_ptr<ObjectStore>& store, const Branch& branch,
                                   const std::vector<tier::Piece>& catalogue,
                                   std::vector<std::string>& warnings) {
   tier::Cut cut{.catalogue = catalogue};
   Contents scratch;
-  const Dataset& dataset = *TRY(read_entries(*store, life, cut, scratch));
+  const Dataset& dataset = *TRY(read_entries(*store, branch, cut, scratch));
   std::vector<std::string> left_out;
   for (const GroupId group : dataset.groups) {
-    const Snapshots all = TRY(snapshots_of(store, {life, group}));
+    const Snapshots all = TRY(snapshots_of(store, {branch.life, group, branch.number}));
     const auto best = std::find_if(all.rbegin(), all.rend(), [&](const auto& each) {
       return each.awaited.empty() && each.sensors <= dataset.sensors.size();
     });
@@ -78,27 +80,28 @@ Result<tier::Cut> cut_for_salvage(const std::shared_ptr<ObjectStore>& store, Lif
 }
 
 // The newest catalogue may have a group that never got to the tier.
-Result<tier::Cut> cut_for_salvage(const std::shared_ptr<ObjectStore>& store, Life life,
+Result<tier::Cut> cut_for_salvage(const std::shared_ptr<ObjectStore>& store, const Branch& branch,
                                   const tier::Cuts& cuts, std::vector<std::string>& warnings) {
   if (!cuts.catalogue.empty()) {
-    Result<tier::Cut> cut = cut_for_salvage(store, life, cuts.catalogue, warnings);
+    Result<tier::Cut> cut = cut_for_salvage(store, branch, cuts.catalogue, warnings);
     if (cut || !tier::is_a_loss(cut.error())) return cut;
   }
-  return cut_for_salvage(store, life, newest_of(cuts).catalogue, warnings);
+  return cut_for_salvage(store, branch, newest_of(cuts).catalogue, warnings);
 }
 
-Result<Checked> check_cut(const std::shared_ptr<ObjectStore>& store, Life life,
+Result<Checked> check_cut(const std::shared_ptr<ObjectStore>& store, const Branch& branch,
                           const tier::Cut& cut, const Effort& effort) {
   Contents scratch;
-  const Dataset& dataset = *TRY(read_entries(*store, life, cut, scratch));
+  const Dataset& dataset = *TRY(read_entries(*store, branch, cut, scratch));
   TRY(in_parallel(cut.parts.size(), tier_threads_max, [&](std::size_t nth) {
-    return tier::check_snapshot(store, life, cut.parts[nth]);
+    return tier::check_snapshot(store, branch, cut.parts[nth]);
   }));
-  return check_objects(*store, life, dataset, cut, effort);
+  return check_objects(*store, branch, dataset, cut, effort);
 }
 
 // The bases are kept in memory, and the pieces of log are fetched when they are wanted.
-std::unique_ptr<BackupFolder> folder_over(const std::shared_ptr<ObjectStore>& store, Life life,
+std::unique_ptr<BackupFolder> folder_over(const std::shared_ptr<ObjectStore>& store,
+                                          const Branch& branch,
                                           const std::vector<tier::PinnedSnapshot>& snapshots,
                                           std::vector<GroupCopy>& copies) {
   std::map<std::pair<GroupId, FileName>, std::variant<Bytes, tier::Piece>> pieces;
@@ -118,11 +121,11 @@ std::unique_ptr<BackupFolder> folder_over(const std::shared_ptr<ObjectStore>& st
       pieces[{copy.id, FileName{piece.checksum}}] = piece;
     }
   }
-  return BackupFolder::over([store, life, pieces = std::move(pieces)](
+  return BackupFolder::over([store, branch, pieces = std::move(pieces)](
                                 GroupId group, const Piece& wanted) -> Result<Bytes> {
     const auto& piece = pieces.at({group, wanted.name});
     if (const auto* bytes = std::get_if<Bytes>(&piece)) return *bytes;
-    return tier::get_piece(*store, tier::Home{life, group}.snapshots(),
+    return tier::get_piece(*store, tier::Home{branch.life, group, branch.number}.snapshots(),
                            std::get<tier::Piece>(piece));
   });
 }
@@ -141,15 +144,17 @@ Result<TierContents> TierContents::open(const std::string& url) {
   if (listed->empty())
     return fail(ErrorCode::not_found, "the tier {} has no dataset that could be restored",
                 contents.url_);
-  for (auto& [life, cuts] : *listed) {
+  for (auto& [branch, listing] : *listed) {
+    Result<tier::Cuts>& cuts = listing.cuts;
     if (!cuts) {
+      contents.unreadable_lives_.insert(branch.life);
       contents.unreadable_ = {ErrorCode::mismatch, cuts.error().message};
       continue;
     }
-    Found& found = contents.datasets_[life] = {std::move(*cuts)};
+    Found& found = contents.datasets_[branch] = {std::move(*cuts), listing.is_given_up};
     // One that cannot be read must not keep the others from being restored.
     Contents scratch;
-    const auto dataset = read_entries(*contents.store_, life, newest_of(found.cuts), scratch);
+    const auto dataset = read_entries(*contents.store_, branch, newest_of(found.cuts), scratch);
     if (!dataset || (*dataset)->lost.empty()) continue;
     std::ranges::transform((*dataset)->tier_sources, std::back_inserter(found.sources),
                            &TierSource::life);
@@ -163,50 +168,60 @@ Result<TierContents> TierContents::open(const std::string& url) {
 // One gives way to another that was restored from its last cut, unless that may have been a trial.
 // One that was dropped gives way to any that began after it, by their cluster's log or by their
 // cuts, and to an original that has outlived it. Any others have run side by side.
-std::vector<Life> TierContents::meant_by(const std::string& name) const {
-  std::vector<Life> lives;
-  const auto reach_of = [this](Life life) { return newest_of(datasets_.at(life).cuts).at; };
-  for (const auto& [life, found] : datasets_) {
-    if (with_life(found.cuts.name, life) == name) return {life};
-    if (found.cuts.name == name) lives.push_back(life);
+// So have two open branches of one dataset, as far as anybody can tell, and neither gives way.
+std::vector<Branch> TierContents::meant_by(const std::string& name) const {
+  std::vector<Branch> branches;
+  const auto reach_of = [this](const Branch& each) {
+    return newest_of(datasets_.at(each).cuts).at;
+  };
+  for (const auto& [branch, found] : datasets_) {
+    if (tier::label_of(found.cuts.name, branch) == name) return {branch};
+    if (!found.is_given_up &&
+        (found.cuts.name == name || with_life(found.cuts.name, branch.life) == name))
+      branches.push_back(branch);
   }
-  std::erase_if(lives, [&, all = lives](Life life) {
-    return std::ranges::any_of(all, [&](Life other) {
+  std::erase_if(branches, [&, all = branches](const Branch& branch) {
+    return std::ranges::any_of(all, [&](const Branch& other) {
       const Found& heir = datasets_.at(other);
-      return std::ranges::count(heir.sources, life) > 0 && !was_dropped_with_less(heir.cuts) &&
-             std::ranges::count(heir.cuts_taken, reach_of(life)) > 0;
+      return std::ranges::count(heir.sources, branch.life) > 0 &&
+             !was_dropped_with_less(heir.cuts) &&
+             std::ranges::count(heir.cuts_taken, reach_of(branch)) > 0;
     });
   });
-  std::erase_if(lives, [&, all = lives](Life life) {
-    const Found& own = datasets_.at(life);
-    return !own.cuts.latest && std::ranges::any_of(all, [&](Life other) {
+  std::erase_if(branches, [&, all = branches](const Branch& branch) {
+    const Found& own = datasets_.at(branch);
+    return !own.cuts.latest && std::ranges::any_of(all, [&](const Branch& other) {
       const Found& next = datasets_.at(other);
-      if (std::ranges::count(next.cuts.follows, life) > 0) return true;
-      return reach_of(other) > reach_of(life) &&
-             (std::ranges::count(own.sources, other) > 0 ||
+      if (std::ranges::count(next.cuts.follows, branch.life) > 0) return true;
+      return other.life != branch.life && reach_of(other) > reach_of(branch) &&
+             (std::ranges::count(own.sources, other.life) > 0 ||
               next.cuts.first_at.value_or(next.sources.empty() ? end_of_time : next.restored_at) >=
-                  reach_of(life));
+                  reach_of(branch));
     });
   });
-  return lives;
+  return branches;
 }
 
-std::string TierContents::label_of(Life life) const {
-  const std::string& name = datasets_.at(life).cuts.name;
-  return !unreadable_ && meant_by(name) == std::vector{life} ? name : with_life(name, life);
+std::string TierContents::label_of(const Branch& branch) const {
+  const std::string& name = datasets_.at(branch).cuts.name;
+  if (!unreadable_ && meant_by(name) == std::vector{branch}) return name;
+  const std::string label = with_life(name, branch.life);
+  const bool is_enough =
+      !unreadable_lives_.contains(branch.life) && meant_by(label) == std::vector{branch};
+  return is_enough ? label : tier::label_of(name, branch);
 }
 
 // Gives the cut's instant. A running dataset lets each cut go soon after it has made the next, and
 // then it is seeing to its own pieces.
-Result<Instant> TierContents::check(Life life, std::optional<std::uint32_t> copy,
+Result<Instant> TierContents::check(const Branch& branch, std::optional<std::uint32_t> copy,
                                     const Effort& effort, Checked& seen) const {
-  tier::Cut cut = *find_cut(datasets_.at(life).cuts, copy);
+  tier::Cut cut = *find_cut(datasets_.at(branch).cuts, copy);
   std::string last_flaw;
   for (int attempt = 0; attempt < attempts_max; ++attempt) {
-    const Result<Checked> checked = check_cut(store_, life, cut, effort);
+    const Result<Checked> checked = check_cut(store_, branch, cut, effort);
     seen = checked.value_or(Checked{.saw_every_byte = false});
     if (checked) break;
-    tier::Chain<tier::Cuts> cuts(store_, tier::cuts_of(life));
+    tier::Chain<tier::Cuts> cuts(store_, tier::cuts_of(branch));
     TRY(cuts.refresh());
     const tier::Cut* present = find_cut(cuts.latest(), copy);
     if (present == nullptr) break;
@@ -221,12 +236,13 @@ Result<Instant> TierContents::check(Life life, std::optional<std::uint32_t> copy
 Result<Outcome> TierContents::list(bool thorough) const {
   Outcome outcome{.failure = unreadable_};
   std::size_t count = 0;
-  for (const auto& [life, found] : datasets_) count += 1 + found.cuts.earlier.size();
+  for (const auto& [branch, found] : datasets_) count += 1 + found.cuts.earlier.size();
   bool saw_every_byte = true;
-  const auto reach_of = [&](Life life,
+  const auto reach_of = [&](const Branch& branch,
                             std::optional<std::uint32_t> copy) -> Result<std::optional<Instant>> {
     Checked seen;
-    const Result<Instant> at = check(life, copy, thorough ? Effort() : Effort::brief(count), seen);
+    const Result<Instant> at =
+        check(branch, copy, thorough ? Effort() : Effort::brief(count), seen);
     saw_every_byte = saw_every_byte && (!at || seen.saw_every_byte);
     if (thorough) outcome.bytes += seen.bytes;
     if (at) return *at;
@@ -234,20 +250,20 @@ Result<Outcome> TierContents::list(bool thorough) const {
       return fail(at.error().code, "the tier {}: {}", url_, at.error().message);
     outcome.warnings.push_back(fmt::format("{} of '{}' cannot be restored: {}.",
                                            copy ? fmt::format("Copy {}", *copy) : "The latest cut",
-                                           label_of(life), at.error().message));
+                                           label_of(branch), at.error().message));
     outcome.failure = {ErrorCode::mismatch, "the tier has lost a part of a cut"};
     return std::nullopt;
   };
-  for (const auto& [life, found] : datasets_) {
+  for (const auto& [branch, found] : datasets_) {
     const tier::Cuts& cuts = found.cuts;
     if (cuts.latest) {
-      if (const auto at = TRY(reach_of(life, {})))
-        outcome.datasets.push_back({label_of(life), *at});
+      if (const auto at = TRY(reach_of(branch, {})))
+        outcome.datasets.push_back({label_of(branch), *at});
     }
     for (const tier::Cuts::Earlier& earlier : cuts.earlier) {
-      if (!TRY(reach_of(life, earlier.number))) continue;
+      if (!TRY(reach_of(branch, earlier.number))) continue;
       outcome.earlier.push_back({.number = earlier.number,
-                                 .cut = {label_of(life), earlier.cut.at},
+                                 .cut = {label_of(branch), earlier.cut.at},
                                  .kept_since = earlier.kept_since,
                                  .dropped = !cuts.latest && &earlier == &cuts.earlier.back(),
                                  .spans = {{beginning_of_time, earlier.cut.at}}});
@@ -263,31 +279,42 @@ Result<Outcome> TierContents::list(bool thorough) const {
 
 Result<TierContents::Point> TierContents::point_for(const std::string& name,
                                                     std::optional<std::uint32_t> copy) const {
-  const std::vector<Life> lives = meant_by(name);
+  const std::vector<Branch> branches = meant_by(name);
   const std::string remedy = fmt::format("see `freezeframe backup --list {}`", url_);
-  if (unreadable_ && (lives.size() != 1 || label_of(lives.front()) != name)) {
+  if (unreadable_ && !tier::branch_in_label(name) &&
+      (branches.size() != 1 || label_of(branches.front()) != name)) {
     return fail(ErrorCode::mismatch,
                 "{}, and that may be the dataset '{}'. Choose any other by --dataset NAME@ID; {}",
                 unreadable_->message, name, remedy);
   }
-  if (lives.empty())
+  if (branches.empty())
     return fail(ErrorCode::not_found, "the tier has no dataset '{}'; {}", name, remedy);
-  if (lives.size() > 1) {
+  const Branch& last = branches.back();
+  if (branches.size() > 1 && branches.front().life == last.life) {
+    return fail(
+        ErrorCode::usage,
+        "'{}' has {} branches in the tier, and none is confirmed. A restart of all its nodes "
+        "begins a branch, and so does a copy of their disks. If no copy has run, take the "
+        "newest with --dataset {}; {}",
+        name, branches.size(), label_of(last), remedy);
+  }
+  if (branches.size() > 1) {
     return fail(ErrorCode::usage,
                 "the tier has {} datasets named '{}'. Choose one, as by --dataset {}; {}",
-                lives.size(), name, label_of(lives.front()), remedy);
+                branches.size(), name, label_of(branches.front()), remedy);
   }
-  const tier::Cuts& cuts = datasets_.at(lives.front()).cuts;
+  const tier::Cuts& cuts = datasets_.at(last).cuts;
   if (!copy && !cuts.latest) copy = cuts.earlier.back().number;
-  if (find_cut(cuts, copy) != nullptr) return Point{cuts.name, lives.front(), copy};
+  if (find_cut(cuts, copy) != nullptr) return Point{cuts.name, last.life, last.number, copy};
   return fail(ErrorCode::not_found, "the tier has no copy {} of '{}'; {}", copy.value_or(0), name,
               remedy);
 }
 
 Result<std::vector<TierContents::Point>> TierContents::choose(const Choice& choice) const {
   std::set<std::string> names(choice.datasets.begin(), choice.datasets.end());
-  for (const auto& [life, found] : datasets_) {
-    if (choice.datasets.empty() && found.cuts.latest) names.insert(found.cuts.name);
+  for (const auto& [branch, found] : datasets_) {
+    if (choice.datasets.empty() && found.cuts.latest && !found.is_given_up)
+      names.insert(found.cuts.name);
   }
   if (names.empty())
     return fail(ErrorCode::usage, "every dataset of the tier was dropped; name one with --dataset");
@@ -314,13 +341,14 @@ Result<Contents> TierContents::take(const Point& point, bool salvage) {
 }
 
 Result<> TierContents::fill(Contents& contents, const Point& point, bool salvage) {
-  tier::Chain<tier::Cuts> cuts(store_, tier::cuts_of(point.life));
+  tier::Chain<tier::Cuts> cuts(store_, tier::cuts_of(point.branch()));
   TRY(cuts.refresh());
   const tier::Cut* found = find_cut(cuts.latest(), point.copy);
   if (found == nullptr) return fail(ErrorCode::not_found, "that cut of '{}' is gone", point.name);
   const tier::Cut cut =
-      salvage ? TRY(cut_for_salvage(store_, point.life, cuts.latest(), contents.warnings)) : *found;
-  const Dataset& dataset = *TRY(read_entries(*store_, point.life, cut, contents));
+      salvage ? TRY(cut_for_salvage(store_, point.branch(), cuts.latest(), contents.warnings))
+              : *found;
+  const Dataset& dataset = *TRY(read_entries(*store_, point.branch(), cut, contents));
 
   contents.source.groups = dataset.groups;
   contents.manifest.datasets = {{dataset.name, cut.at}};
@@ -330,20 +358,21 @@ Result<> TierContents::fill(Contents& contents, const Point& point, bool salvage
 
   std::vector<tier::PinnedSnapshot> snapshots(cut.parts.size());
   TRY(in_parallel(cut.parts.size(), tier_threads_max, [&](std::size_t nth) -> Result<> {
-    const auto& [group, snapshot, branch] = cut.parts[nth];
-    snapshots[nth] =
-        TRY(tier::pin_snapshot(store_, {point.life, group}, snapshot, contents.source.pin));
+    const auto& [group, snapshot, recovery] = cut.parts[nth];
+    snapshots[nth] = TRY(tier::pin_snapshot(store_, {point.life, group, point.branch_number},
+                                            snapshot, contents.source.pin));
     return {};
   }));
   for (const tier::PinnedSnapshot& each : snapshots)
     contents.uploaded_through = std::max(contents.uploaded_through, each.newest);
-  const Result<Checked> checked = check_objects(*store_, point.life, dataset, cut, Effort::brief());
+  const Result<Checked> checked =
+      check_objects(*store_, point.branch(), dataset, cut, Effort::brief());
   if (!checked && tier::is_a_loss(checked.error())) {
     contents.warnings.push_back(
         fmt::format("Some reads of '{}' will fail until it is put back: {}.", point.name,
                     checked.error().message));
   }
-  contents.folder = folder_over(store_, point.life, snapshots, contents.manifest.groups);
+  contents.folder = folder_over(store_, point.branch(), snapshots, contents.manifest.groups);
   return {};
 }
 
@@ -351,7 +380,7 @@ std::optional<TiersTime> TierContents::time(const Point& point, const TierSource
   constexpr std::size_t groups_max = 8;
   std::optional<TiersTime> latest;
   for (std::size_t nth = 0; nth < std::min(source.groups.size(), groups_max); ++nth) {
-    const tier::Home home{point.life, source.groups[nth]};
+    const tier::Home home{point.life, source.groups[nth], point.branch_number};
     const Snapshots all = snapshots_of(store_, home).value_or(Snapshots());
     if (all.empty()) continue;
     const auto dates = store_->dates_of(tier::key_of(home.snapshots(), all.back().head));
@@ -364,9 +393,26 @@ std::optional<TiersTime> TierContents::time(const Point& point, const TierSource
 }
 
 void TierContents::give_back(const TierSource& source) const {
-  for (const GroupId group : source.groups) {
-    if (!tier::unpin(store_, {source.life, group}, source.pin)) return;
+  const Result<tier::Branches> branches = tier::search_for_branches(*store_, source.life);
+  for (const auto& [number, state] : branches.value_or(tier::Branches())) {
+    for (const GroupId group : source.groups) {
+      if (!tier::unpin(store_, {source.life, group, number}, source.pin)) return;
+    }
   }
+}
+
+Result<std::size_t> confirm_branch(const std::string& url, const std::string& label,
+                                   bool is_dropped) {
+  const std::optional<Branch> branch = tier::branch_in_label(label);
+  if (!branch)
+    return fail(ErrorCode::usage, "name the branch as NAME@ID.NUMBER, as `status` does, not '{}'",
+                label);
+  const std::string place = TRY(StoreUrl::parse(url)).text();
+  Result<std::size_t> count =
+      tier::confirm_branch(*open_object_store(place), branch->life,
+                           is_dropped ? std::nullopt : std::optional(branch->number));
+  if (!count) return fail(count.error().code, "the tier {}: {}", place, count.error().message);
+  return count;
 }
 
 }  // namespace freezeframe::backup

@@ -11,11 +11,14 @@ namespace freezeframe::backup {
 // Calls block.
 class TierContents {
  public:
-  // One cut of one dataset.
+  // One cut of one branch of a dataset.
   struct Point {
     std::string name;
     Life life{};
+    tier::BranchNumber branch_number{};
     std::optional<std::uint32_t> copy;  // Otherwise it is the latest.
+
+    tier::Branch branch() const { return {life, branch_number}; }
   };
 
   static Result<TierContents> open(const std::string& url);
@@ -34,23 +37,25 @@ class TierContents {
  private:
   struct Found {
     tier::Cuts cuts;
+    bool is_given_up = false;
     std::vector<Life> sources;                // It was restored from the first of these,
     Instant restored_at = beginning_of_time;  // and began again here.
     std::vector<Instant> cuts_taken;          // By that restore, and by those of its sources.
   };
 
-  // Its name; and its life too, if that is needed to choose it.
-  std::string label_of(Life life) const;
-  std::vector<Life> meant_by(const std::string& name) const;
+  // Its name; and its life and its number too, if those are needed to choose it.
+  std::string label_of(const tier::Branch& branch) const;
+  std::vector<tier::Branch> meant_by(const std::string& name) const;
   Result<Point> point_for(const std::string& name, std::optional<std::uint32_t> copy) const;
-  Result<Instant> check(Life life, std::optional<std::uint32_t> copy, const Effort& effort,
-                        Checked& seen) const;
+  Result<Instant> check(const tier::Branch& branch, std::optional<std::uint32_t> copy,
+                        const Effort& effort, Checked& seen) const;
   Result<> fill(Contents& contents, const Point& point, bool salvage);
 
   std::string url_;
   std::shared_ptr<ObjectStore> store_;
-  std::map<Life, Found> datasets_;
+  std::map<tier::Branch, Found> datasets_;
   std::optional<Error> unreadable_;  // Some dataset's cuts are lost, and its name with them.
+  std::set<Life> unreadable_lives_;
 };
 
 }  // namespace freezeframe::backup

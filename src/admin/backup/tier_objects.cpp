@@ -49,11 +49,11 @@ Effort Effort::brief(std::size_t cuts) {
   return {bytes_max / cuts, steady_now() + time_max / static_cast<std::int64_t>(cuts)};
 }
 
-Result<Checked> check_objects(ObjectStore& store, Life life, const Dataset& dataset,
-                              const tier::Cut& cut, const Effort& effort) {
+Result<Checked> check_objects(ObjectStore& store, const tier::Branch& branch,
+                              const Dataset& dataset, const tier::Cut& cut, const Effort& effort) {
   std::vector<GroupInTier> groups(cut.parts.size());
   TRY(in_parallel(groups.size(), objects_at_once, [&](std::size_t nth) -> Result<> {
-    const tier::Home home{life, cut.parts[nth].group};
+    const tier::Home home{branch.life, cut.parts[nth].group, branch.number};
     const auto head =
         TRY(tier::load_piece<tier::SnapshotHead>(store, home.snapshots(), cut.parts[nth].snapshot));
     groups[nth] = {head.base, {home}};

@@ -20,7 +20,7 @@ struct Checked {
 };
 
 // Blocks. Fails as `damaged` with the key of an object that is damaged or missing.
-Result<Checked> check_objects(ObjectStore& store, Life life, const Dataset& dataset,
-                              const tier::Cut& cut, const Effort& effort);
+Result<Checked> check_objects(ObjectStore& store, const tier::Branch& branch,
+                              const Dataset& dataset, const tier::Cut& cut, const Effort& effort);
 
 }  // namespace freezeframe::backup

@@ -80,6 +80,10 @@ void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& r
   counter("learner_seconds_total", "Time spent as a learner.", seconds(replica.time_as_learner));
   gauge("tier_trouble", "1 while the tier is down, slow, full or damaged.",
         !tier_trouble_of(replica).empty());
+  if (group == directory_group) {
+    gauge("tier_unconfirmed_datasets", "Datasets whose branch in a tier awaits an operator's word.",
+          replica.tier ? replica.tier->unconfirmed.size() : 0);
+  }
   if (!replica.tier) return;
   counter("tier_uploaded_bytes_total", "Bytes written to the tier.", replica.tier->uploaded_bytes);
   counter("tier_evicted_bytes_total", "Bytes deleted here because the tier has them.",

@@ -11,12 +11,15 @@ namespace freezeframe::tier::audit_test {
 namespace {
 
 constexpr Home home{Life{7}, GroupId{0}};
+constexpr Voucher directory{directory_group, {}, 1};
 constexpr std::size_t fanout = 16;
 
 // A replica that has evicted every file.
 class AuditTest : public testing::Test {
  protected:
   AuditTest() {
+    EXPECT_TRUE(
+        Tenure(store, home.life, directory_group, {}, {"", *directory.run}).begin_a_branch(true));
     EXPECT_TRUE(GroupObjects(store, home, {}).manifests.change([](Manifest& next) -> Result<> {
       next.put({NodeId{0}, "host", Need::everything()});
       return {};
@@ -66,8 +69,10 @@ class AuditTest : public testing::Test {
                                                 .files = {&disk, "group/history"},
                                                 .base = std::make_shared<storage::Base>(base),
                                                 .evict_through = end_of_time,
+                                                .vouchers = vouchers,
                                                 .now = now});
       ASSERT_FALSE(outcome.failure) << outcome.failure->message;
+      let_go = outcome.let_go;
       roots_stored = outcome.stored.size();
       for (const FileRef& file : outcome.damaged_in_tier) found.insert(file.name);
     }
@@ -83,6 +88,8 @@ class AuditTest : public testing::Test {
   std::vector<FileRef> files;
   std::optional<Worker> worker;
   Nodes replicas;
+  std::vector<Voucher> vouchers{directory};
+  storage::Spans let_go;
   Uptime now;
   std::size_t roots_stored = 0;
   std::set<FileName> found;
@@ -133,12 +140,56 @@ TEST_F(AuditTest, IsNotNeededToSeeThatTheStoreWasPutBack) {
   const auto earlier = bucket.objects;
   add_an_index_of_blocks();
   GroupObjects objects(store, home, {});
-  ASSERT_TRUE(objects.manifests.refresh() && objects.manifests.repeat());
+  ASSERT_TRUE(objects.manifests.refresh() &&
+              objects.manifests.change([](Manifest& next) -> Result<> {
+                next.closed_before = Instant();
+                return {};
+              }));
   run(10s);
   ASSERT_EQ(roots_stored, 2);
   bucket.objects = earlier;
   run(2s);
   EXPECT_EQ(roots_stored, 1);
+}
+
+TEST_F(AuditTest, AReplicaThatAForcedRecoveryHasGivenUpStoresNothing) {
+  const auto run_after = [&](Term recovery) {
+    return worker->run({.replicas = {NodeId{0}},
+                        .recovery = recovery,
+                        .files = {&disk, "group/history"},
+                        .base = std::make_shared<storage::Base>(base),
+                        .vouchers = vouchers});
+  };
+  ASSERT_FALSE(run_after(Term{9}).failure);
+  const std::size_t objects = bucket.objects.size();
+  EXPECT_EQ(run_after(Term{2}).failure.value_or(Error()).code, ErrorCode::unsafe);
+  EXPECT_EQ(bucket.objects.size(), objects);
+}
+
+// The newest branch may be a copy's, with a shorter retention.
+TEST_F(AuditTest, AReplicaWritesOffOnlyWhatNoBranchKeeps) {
+  add_an_index_of_blocks();
+  const auto let_all_go = [&](BranchNumber number) {
+    Chain<Manifest> manifests(store, Home{home.life, home.group, number}.manifests());
+    EXPECT_TRUE(manifests.refresh() && manifests.change([](Manifest& next) -> Result<> {
+      next.kept = {};
+      return {};
+    }));
+  };
+  ASSERT_TRUE(begin_branch(*store, {home.life, BranchNumber{1}}, 2));
+  let_all_go(BranchNumber{1});
+  vouchers.clear();
+  run(2s);
+  EXPECT_THAT(let_go, testing::IsEmpty());
+
+  ASSERT_TRUE(Tenure(store, home.life, directory_group, {}, {"", 3}).begin_a_branch());
+  vouchers = {{directory_group, {}, 3}};
+  run(4s);
+  EXPECT_THAT(let_go, testing::IsEmpty());
+
+  for (const BranchNumber number : {first_branch, BranchNumber{2}}) let_all_go(number);
+  run(2s);
+  EXPECT_THAT(let_go, testing::SizeIs(1));
 }
 
 }  // namespace

@@ -1,10 +1,9 @@
 // When objects may go: claims, the grace, pins, and a purge that is killed at each of its steps.
 #include <gmock/gmock.h>
 
-#include "tier/cutter.h"
+#include "tier/dataset_tier.h"
 #include "tier/pieces.h"
 #include "tier/restore_points.h"
-#include "tier/warrant.h"
 #include "world/bucket.h"
 
 namespace freezeframe::tier::deletion_test {
@@ -12,7 +11,7 @@ namespace {
 
 constexpr Instant second(std::int64_t count) { return Instant(std::chrono::seconds(count)); }
 
-constexpr Home home{Life{7}, GroupId{0}};
+constexpr Home first_home{Life{7}, GroupId{0}};
 constexpr Duration grace = Timing().grace;
 const Nodes replicas{NodeId{0}, NodeId{1}, NodeId{2}};
 
@@ -39,7 +38,7 @@ class DeletionTest : public testing::Test {
     content.base.kept = need_from(start).spans;
     const Piece piece =
         put_piece(*store, home.snapshots(), order_of(through), serialize(content)).value();
-    Chain<Cuts> cuts(store, cuts_of(home.life));
+    Chain<Cuts> cuts(store, cuts_of(home.branch()));
     EXPECT_TRUE(cuts.refresh());
     change([&](Manifest& next) {
       EXPECT_TRUE(next.add({piece, {}, second(5), through, need_from(start)}));
@@ -55,18 +54,52 @@ class DeletionTest : public testing::Test {
       edit(next);
       return {};
     }));
-    for (Deleter deleter; deleter.step(*store, home, manifests).value();) {
+    for (Deleter deleter; deleter.step(store, home, manifests).value();) {
     }
   }
 
-  Result<> run(Cutter& cutter, Duration uptime, const Cutter::MayChange& may_change = {}) {
+  // The wall clock is years ahead.
+  Now at(Duration uptime) const {
+    return {second(std::int64_t{clock} * 100'000'000), Uptime(uptime)};
+  }
+
+  Result<> run(Cutter& cutter, Duration uptime) {
     static_cast<DatasetHead&>(dataset.catalog.datasets[""]) = dataset.head = head;
+    if (head.state != Dataset::State::dropped) return cutter.run(dataset, at(uptime));
     do {
-      // The wall clock is years ahead.
-      TRY(cutter.run(dataset, {second(std::int64_t{clock} * 100'000'000), Uptime(uptime)}, {},
-                     may_change));
+      TRY(cutter.tend_dropped(head, at(uptime), {}, true));
     } while (cutter.is_purging());
     return {};
+  }
+
+  // A directory that hears that keeper, or none.
+  void run(DatasetTier& directory, Duration uptime, std::vector<Voucher> vouchers = {}) {
+    static_cast<DatasetHead&>(dataset.catalog.datasets[""]) = dataset.head = head;
+    do {
+      ASSERT_TRUE(directory.run(dataset, {vouchers}, at(uptime)));
+    } while (directory.is_purging());
+  }
+
+  // The fixture goes on as a cluster for which nobody vouches. Returns a voucher of its branch.
+  Voucher begin_a_branch() {
+    const Voucher voucher{home.group, {}, raw(home.branch_number) + 1};
+    Tenure tenure(store, home.life, home.group, {}, {"here", *voucher.run});
+    EXPECT_TRUE(tenure.begin_a_branch());
+    home.branch_number = tenure.branch().value();
+    manifests = {store, home.manifests()};
+    manifests.start_from(inherited_manifest(store, home.life, home.group)->value());
+    cutter = std::make_unique<Cutter>(store, home.branch(), Timing());
+    return voucher;
+  }
+
+  GroupObjects start_an_heir() {
+    GroupObjects heir(store, {Life{8}, GroupId{3}}, {{home.life, home.group, 1}});
+    EXPECT_TRUE(heir.manifests.change([](Manifest& next) -> Result<> {
+      next.put({{}, "host", Need::everything()});
+      return {};
+    }));
+    EXPECT_TRUE(heir.tend_pin(Need::everything()));
+    return heir;
   }
 
   // Enough rounds for a cut to be made, seen and acted on.
@@ -85,8 +118,9 @@ class DeletionTest : public testing::Test {
   sim::Random random{1};
   sim::Bucket bucket{random};
   std::shared_ptr<ObjectStore> store = bucket.connect("host");
+  Home home = first_home;
   Chain<Manifest> manifests{store, home.manifests()};
-  std::unique_ptr<Cutter> cutter = std::make_unique<Cutter>(store, home.life, Timing());
+  std::unique_ptr<Cutter> cutter = std::make_unique<Cutter>(store, home.branch(), Timing());
   DatasetHead head;
   DatasetEntries dataset;
   int clock = 5;
@@ -117,7 +151,7 @@ TEST_F(DeletionTest, WhatIsShortenedStaysForItsGraceWhateverTheWallClockSays) {
   settle(4, grace - 1h);
   EXPECT_EQ(blocks(), 8);
   // A new writer's clock says nothing of the time that has passed.
-  cutter = std::make_unique<Cutter>(store, home.life, Timing());
+  cutter = std::make_unique<Cutter>(store, home.branch(), Timing());
   settle(4, 100 * grace);
   EXPECT_EQ(blocks(), 8);
   settle(4, 100 * grace + 2h);
@@ -126,7 +160,7 @@ TEST_F(DeletionTest, WhatIsShortenedStaysForItsGraceWhateverTheWallClockSays) {
 
 TEST_F(DeletionTest, AnOutageThatAFormerWriterCountedIsNotTakenOffALaterGrace) {
   settle(-3, 0s);
-  auto former = std::exchange(cutter, std::make_unique<Cutter>(store, home.life, Timing()));
+  auto former = std::exchange(cutter, std::make_unique<Cutter>(store, home.branch(), Timing()));
   head.retention = 1s;
   settle(4, grace / 2);
   cutter = std::move(former);
@@ -193,8 +227,7 @@ TEST_F(DeletionTest, APinIsNotGivenBackByACopyOfItsHolder) {
 
 TEST_F(DeletionTest, APinThatItsSourceHasLostIsPutBack) {
   ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
-  GroupObjects heir(store, {Life{8}, GroupId{3}}, {{home.life, home.group, 1}});
-  ASSERT_TRUE(heir.manifests.repeat() && heir.tend_pin(Need::everything()));
+  GroupObjects heir = start_an_heir();
   ASSERT_TRUE(unpin(store, home, 1) && heir.tend_pin(Need::everything()));
   settle(4, 0s);
   EXPECT_EQ(blocks(), 5);
@@ -202,8 +235,7 @@ TEST_F(DeletionTest, APinThatItsSourceHasLostIsPutBack) {
 
 TEST_F(DeletionTest, AnIndexDoesNotVouchForFilesInASourceThatWasGivenUp) {
   ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
-  GroupObjects heir(store, {Life{8}, GroupId{3}}, {{home.life, home.group, 1}});
-  ASSERT_TRUE(heir.manifests.repeat() && heir.tend_pin(Need::everything()));
+  GroupObjects heir = start_an_heir();
   const FileRef index{FileName{2}, 1, second(0), second(9)};
   const std::vector<Hold> all = Need::everything().spans;
   ASSERT_TRUE(store->create(receipt_of(heir.home.key_of(index), Witness::another_host),
@@ -216,7 +248,7 @@ TEST_F(DeletionTest, AnIndexDoesNotVouchForFilesInASourceThatWasGivenUp) {
 
 TEST_F(DeletionTest, ADirectoryThatWasGivenUpNeitherCutsNorPurges) {
   settle(0, 0s);
-  Cutter recovered(store, home.life, {});
+  Cutter recovered(store, home.branch(), {});
   ASSERT_TRUE(recovered.run(dataset, {}, Term{1'000'000}));
   snapshot(0);
   const std::size_t objects = bucket.objects.size();
@@ -226,42 +258,100 @@ TEST_F(DeletionTest, ADirectoryThatWasGivenUpNeitherCutsNorPurges) {
   EXPECT_EQ(bucket.objects.size(), objects);
 }
 
-TEST_F(DeletionTest, ACopyOfTheDirectoryNeitherCutsNorPurges) {
+TEST_F(DeletionTest, ADirectoryThatHearsNoKeeperNeitherCutsNorPurges) {
   settle(-5, 0s);
-  const Keeper keeper{{"here", 1, second(1)}, true};
-  ASSERT_TRUE(store->create(home.keeper({}), storage::wrap(serialize(keeper))));
   snapshot(-5);
   const std::size_t objects = bucket.objects.size();
-  for (const NodeId node : replicas) {
-    const Heard heard{{{home.life, {{home.group, node, 2}}}},
-                      {{node, tier::Run{"there"}.place_checksum()}}};
-    Cutter copy(store, home.life, {});
-    Warrant warrant(store, home.life, {});
-    for (const int weeks : {0, 1, 2, 3, 4, 5, 6, 7, 8}) {
-      head.state = weeks == 0 ? Dataset::State::open : Dataset::State::dropped;
-      ASSERT_TRUE(run(copy, weeks * grace,
-                      [&] { return warrant.renew(heard, weeks > 0, Uptime(weeks * grace)); }));
-    }
-    EXPECT_EQ(bucket.objects.size(), objects);
-    EXPECT_FALSE(copy.knows_of_the_drop());
-    EXPECT_THAT(warrant.doubt(), testing::HasSubstr("may be a copy"));
+  DatasetTier copy(store, home.life, {}, {"here", 2}, {});
+  for (const int weeks : {0, 1, 2, 3, 4}) {
+    head.state = weeks == 0 ? Dataset::State::open : Dataset::State::dropped;
+    run(copy, weeks * grace, {{home.group, {}, 2}});
   }
+  EXPECT_EQ(bucket.objects.size(), objects);
+  EXPECT_THAT(copy.ask_for_confirmation(head), testing::HasSubstr("--dropped"));
+
+  ASSERT_TRUE(confirm_branch(*store, home.life, std::nullopt));
+  run(copy, 5 * grace);
+  run(copy, 6 * grace - 2h);
   EXPECT_EQ(blocks(), 10);
+  for (const int weeks : {7, 8}) run(copy, weeks * grace);
+  EXPECT_THAT(store->list(folder_of(home.life), "", 1).value(), testing::IsEmpty());
+  EXPECT_EQ(copy.ask_for_confirmation(head), "");
 }
 
-TEST_F(DeletionTest, ADatasetThatACloneHasDroppedIsCutAgainAndNotPurged) {
+TEST_F(DeletionTest, ANewBranchDeletesNothingUntilItIsConfirmedAndTheGraceHasPassed) {
+  settle(-3, 0s);
+  const Instant last_cut = list_datasets(store)->at(home.branch()).cuts->latest->at;
+  const Voucher keeper = begin_a_branch();
+  EXPECT_EQ(manifests.latest().kept, need_from(-3)) << "the rest may have been deleted";
+  DatasetTier directory(store, home.life, {}, {"here", 9}, {});
+  const auto go_on = [&](Duration uptime) {
+    for (int round = 0; round < 3; ++round) {
+      snapshot(4);
+      run(directory, uptime, {keeper});
+    }
+  };
+  for (const int weeks : {0, 1, 2, 3}) go_on(weeks * grace);
+  EXPECT_EQ(blocks(), 8);
+  EXPECT_EQ(list_datasets(store)->at(first_home.branch()).cuts->latest->at, last_cut);
+  EXPECT_GT(list_datasets(store)->at(home.branch()).cuts->latest->at, last_cut);
+
+  ASSERT_TRUE(confirm_branch(*store, home.life, home.branch_number));
+  for (const Duration since : {Duration(), grace - 2h}) go_on(4 * grace + since);
+  EXPECT_EQ(blocks(), 8);
+  EXPECT_TRUE(check_snapshot(
+      store, first_home.branch(),
+      list_datasets(store)->at(first_home.branch()).cuts->earlier.at(0).cut.parts.at(0)));
+  for (const int weeks : {6, 7}) go_on(weeks * grace);
+  EXPECT_EQ(blocks(), 1);
+  EXPECT_EQ(list_datasets(store).value().size(), 1);
+  EXPECT_THAT(store->list(first_home.snapshots(), "", 1).value(), testing::IsEmpty());
+}
+
+TEST_F(DeletionTest, AnOriginalDeletesNothingThatACopyMayNeed) {
+  settle(-3, 0s);
+  ASSERT_TRUE(begin_branch(*store, {home.life, BranchNumber{1}}, 2));
+  settle(4, 1s);
+  EXPECT_EQ(blocks(), 8);
+}
+
+TEST_F(DeletionTest, ADropByACloneLeavesItsOriginalWhole) {
   settle(-5, 0s);
-  Cutter clone(store, home.life, {});
-  DatasetEntries dropped = dataset;
-  dropped.head.state = Dataset::State::dropped;
-  ASSERT_TRUE(clone.run(dropped, {second(clock), Uptime()}) && clone.knows_of_the_drop());
-  clock += 60;
-  settle(-5, 60s);
-  EXPECT_FALSE(cutter->knows_of_the_drop());
-  for (const int weeks : {1, 2, 3})
-    ASSERT_TRUE(
-        clone.run(dropped, {second(clock), Uptime(weeks * grace)}, {}, [] { return false; }));
+  const Voucher keeper = begin_a_branch();
+  settle(4, 0s);
+  head.state = Dataset::State::dropped;
+  DatasetTier clone(store, home.life, {}, {"here", 9}, {});
+  for (const int weeks : {0, 1, 2, 3}) run(clone, weeks * grace, {keeper});
+  EXPECT_EQ(list_branches(*store, home.life)->at(home.branch_number), BranchState::purged);
   EXPECT_EQ(blocks(), 10);
+  EXPECT_TRUE(check_snapshot(store, first_home.branch(),
+                             list_datasets(store)->at(first_home.branch()).cuts->latest->parts[0]));
+}
+
+TEST_F(DeletionTest, APinOutlastsItsBranch) {
+  ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
+  const Voucher keeper = begin_a_branch();
+  settle(4, 0s);
+  ASSERT_TRUE(confirm_branch(*store, home.life, home.branch_number));
+  DatasetTier directory(store, home.life, {}, {"here", 9}, {});
+  GroupObjects heir = start_an_heir();
+  for (const int weeks : {0, 1, 2}) run(directory, weeks * grace, {keeper});
+  snapshot(4);
+  EXPECT_EQ(blocks(), 5);
+  ASSERT_TRUE(heir.tend_pin(need_from(3)));
+  run(directory, 3 * grace, {keeper});
+  snapshot(4);
+  EXPECT_EQ(blocks(), 2);
+}
+
+TEST_F(DeletionTest, ACloneOfARestoredDatasetDoesNotNarrowTheirPin) {
+  ASSERT_TRUE(pin_snapshot(store, home, snapshot(0), 1));
+  const GroupObjects heir = start_an_heir();
+  const Home clones{heir.home.life, heir.home.group, BranchNumber{1}};
+  ASSERT_TRUE(begin_branch(*store, clones.branch(), 2));
+  ASSERT_TRUE(GroupObjects(store, clones, {{home.life, home.group, 1}}).tend_pin(Need()));
+  settle(4, 0s);
+  EXPECT_EQ(blocks(), 5);
 }
 
 TEST_F(DeletionTest, AGroupKeepsTheSnapshotsThatASlowerClassHasYetToReach) {
@@ -280,7 +370,7 @@ TEST_F(DeletionTest, APinThatIsKilledAtAnyStepEitherFailsOrHolds) {
   for (int steps = 0, left = -1; left < 0; ++steps) {
     bucket.objects = before;
     manifests = {store, home.manifests()};
-    cutter = std::make_unique<Cutter>(store, home.life, Timing());
+    cutter = std::make_unique<Cutter>(store, home.branch(), Timing());
     clock = 6;
     left = steps;
     const auto pinned =
@@ -299,17 +389,17 @@ TEST_F(DeletionTest, APurgeThatIsKilledAtAnyStepIsFinishedByTheNextWriter) {
   head.state = Dataset::State::dropped;
   ASSERT_TRUE(run(*cutter, 0s) && run(*cutter, grace - 2h) && run(*cutter, grace - 1h));
   EXPECT_EQ(blocks(), 10);
-  EXPECT_EQ(list_datasets(store)->at(home.life)->earlier.size(), 1U);
+  EXPECT_EQ(list_datasets(store)->at(home.branch()).cuts->earlier.size(), 1U);
   ASSERT_TRUE(run(*cutter, grace));
   bucket.objects[Home{Life{8}, home.group}.key_of({})];
   const auto before = bucket.objects;
   for (int steps = 0, left = -1; left < 0; ++steps) {
     bucket.objects = before;
     left = steps;
-    Cutter killed(bucket.connect("host", [&] { return left-- > 0; }), home.life, {});
+    Cutter killed(bucket.connect("host", [&] { return left-- > 0; }), home.branch(), {});
     std::ignore = run(killed, 0s);
-    Cutter next(store, home.life, {});
-    for (const int weeks : {0, 1, 2}) ASSERT_TRUE(run(next, weeks * grace));
+    DatasetTier next(store, home.life, {}, {"here", 2}, {});
+    for (const int weeks : {0, 1, 2}) run(next, weeks * grace);
     ASSERT_EQ(bucket.objects.size(), 2U)
         << "the probe, and another dataset's block; after " << steps;
   }
