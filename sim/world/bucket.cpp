@@ -8,7 +8,7 @@ class Bucket::Client final : public ObjectStore {
       : bucket_(bucket), host_(std::move(host)), is_alive_(std::move(is_alive)) {}
 
   Result<Bytes> get(const std::string& key, std::optional<Range> range) override {
-    TRY(pass());
+    TRY(pass(key));
     const auto found = bucket_.objects.find(key);
     if (found == bucket_.objects.end()) return fail(ErrorCode::not_found, "there is no {}", key);
     ByteSpan bytes = found->second.bytes;
@@ -22,19 +22,19 @@ class Bucket::Client final : public ObjectStore {
   }
 
   Result<bool> create(const std::string& key, ByteSpan bytes) override {
-    TRY(pass());
+    TRY(pass(key));
     if (bucket_.objects.contains(key) && !bucket_.weather.ignores_conditions) return false;
     TRY(put(key, bytes));
     return true;
   }
 
   Result<> replace(const std::string& key, ByteSpan bytes) override {
-    TRY(pass());
+    TRY(pass(key));
     return put(key, bytes);
   }
 
   Result<> remove(const std::string& key) override {
-    TRY(pass());
+    TRY(pass(key));
     bucket_.objects.erase(key);
     return pass();
   }
@@ -52,8 +52,8 @@ class Bucket::Client final : public ObjectStore {
   }
 
  private:
-  Result<> pass() const {
-    if ((is_alive_ && !is_alive_()) || bucket_.weather.down ||
+  Result<> pass(const std::string& key = {}) const {
+    if ((is_alive_ && !is_alive_()) || bucket_.weather.down || bucket_.failing_keys.contains(key) ||
         bucket_.random_.one_in(2 * bucket_.weather.failure_odds)) {
       return fail(ErrorCode::unavailable, "the bucket does not answer");
     }

@@ -36,6 +36,7 @@ class Bucket {
 
   std::map<std::string, Object> objects;
   Weather weather;
+  std::set<std::string> failing_keys;  // Every call for one of these fails.
 
  private:
   class Client;

@@ -79,6 +79,7 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   }
   leg.silent_since = never;
   leg.refusal.reset();
+  const bool has_tried = leg.working_since != never;
   if (reply.outcome != Outcome::working) leg.working_since = leg.stalled_at = never;
   if (reply.answer && !is_understood(question_.query, *reply.answer)) {
     reply = {.error = Error{ErrorCode::unavailable, "its release is too old for this read"}};
@@ -105,7 +106,9 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
     leg.state = Leg::State::refused;
     leg.refusal = std::move(reply.error).value_or(Error{ErrorCode::unavailable, "it refused"});
     if (leg.refusal->code == ErrorCode::usage) outcome_ = fail(*leg.refusal);
-    if (is_permanent(leg.refusal->code)) leg.repeat_at = never;
+    // Each new try counts as progress, so replicas that fail slowly would take turns for ever.
+    if (is_permanent(leg.refusal->code) || (has_tried && now.steady >= terms_.deadline))
+      leg.repeat_at = never;
   }
 }
 

@@ -84,9 +84,11 @@ Result<> Auditor::go_on(Round& round, Uploader& uploader, const std::shared_ptr<
     for (const FileRef& file : next) {
       budget.spend_a_request();
       budget.spend(file.size);
-      TRY(check(round, file));
+      const bool mended = TRY(round.attempt(file, [&]() -> Result<bool> {
+        TRY(check(round, file));
+        return mend_object(round, uploader, file);
+      }));
       // Objects are seldom lost alone, so the next follows soon after one that is mended.
-      const bool mended = TRY(mend_object(round, uploader, file));
       const Duration pause = pause_after(file.size, all_bytes, timing);
       due_ += mended ? timing.round_pause / 4 : pause;
     }
@@ -126,7 +128,11 @@ Result<> Auditor::check_suspects(Round& round) {
     const FileRef& file = suspects[nth];
     if (!findings_.contains(file.name) || !round.is_absent(file) ||
         (is_due && nth == turn_ % suspects.size())) {
-      TRY(check(round, file));
+      const auto look = [&]() -> Result<bool> {
+        TRY(check(round, file));
+        return true;
+      };
+      if (!TRY(round.attempt(file, look))) continue;
     }
     if (!findings_.contains(file.name)) round.out.cleared.push_back(file.name);
   }

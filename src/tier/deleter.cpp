@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "tier/branches.h"
+#include "tier/failing_files.h"
 
 namespace freezeframe::tier {
 namespace {
@@ -41,13 +42,19 @@ Result<bool> Deleter::step(const std::shared_ptr<ObjectStore>& store, const Home
   const Need kept = TRY(kept_by_any_branch());
 
   bool ended = keys.size() < page_keys;
+  std::string spared;  // If that is a receipt, its file stays too.
   // A receipt comes after its file, and goes first.
   for (const std::string& key : boost::adaptors::reverse(keys)) {
     const std::optional<FileRef> file = file_in(key, pass.kind);
     ended = ended || (file && is_past_all_gaps(*file, kept));
-    if (!file || kept.covers(*file)) continue;
+    if (!file || kept.covers(*file) || spared.starts_with(key)) continue;
     RARE_PATH("tier: an object is deleted");
-    TRY(store->remove(key));
+    const Result<> removed = store->remove(key);
+    if (removed) continue;
+    if (!is_of_one_key(*store, removed.error())) return fail(removed.error());
+    spared = key;
+    pass.failure = {removed.error().code, fmt::format("the object {} cannot be deleted ({})", key,
+                                                      removed.error().message)};
   }
   pass.after = ended ? "" : keys.back();
   if (!ended) return true;
@@ -55,8 +62,9 @@ Result<bool> Deleter::step(const std::shared_ptr<ObjectStore>& store, const Home
     pass.kind = static_cast<FileKind>(raw(pass.kind) + 1);
     return true;
   }
-  done_ = std::move(pass.kept);
-  pass_.reset();
+  Pass ended_pass = *std::exchange(pass_, std::nullopt);
+  if (ended_pass.failure) return fail(std::move(*ended_pass.failure));
+  done_ = std::move(ended_pass.kept);
   return false;
 }
 

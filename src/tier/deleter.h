@@ -17,6 +17,7 @@ class Deleter {
     Need kept;  // When it began.
     FileKind kind = FileKind::history;
     std::string after;
+    std::optional<Error> failure;  // For one key. The pass goes on, and is then repeated.
   };
 
   std::optional<Pass> pass_;

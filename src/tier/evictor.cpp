@@ -81,10 +81,12 @@ class Evictor::Walk {
       return false;
     }
     budget_.spend_a_request();
-    const auto found = TRY(objects.find(file, Witness::another_host));
-    if (found && TRY(check_object(round_, *found, file))) return remove(file);
-    TRY(uploader_.upload(round_, file));
-    return false;
+    return round_.attempt(file, [&]() -> Result<bool> {
+      const auto found = TRY(objects.find(file, Witness::another_host));
+      if (found && TRY(check_object(round_, *found, file))) return remove(file);
+      TRY(uploader_.upload(round_, file));
+      return false;
+    });
   }
 
   bool got_anywhere() const { return moved_; }
@@ -109,13 +111,15 @@ class Evictor::Walk {
   Result<Found> visit(const FileRef& file, bool partly_old, bool is_old) {
     if (!round_.in.base->keeps(file)) return Found{};
     const auto known = own_.local_.find(file.name);
-    const bool may_change = partly_old && may_evict() &&
-                            (is_uploaded(file) || file.from < round_.out.status.stored_through);
+    const bool may_change =
+        partly_old && may_evict() && (is_uploaded(file) || uploader_.has_stored_beneath(file));
     if (known != own_.local_.end() && !may_change) return Found{true, false, known->second};
     if (!budget_.allows_more()) return unknown();
     const bool was_known = own_.local_.erase(file.name) > 0;
 
-    if (is_absent(round_.in.files, file.name) && (is_old || !uses_tier_ || !TRY(recall(file)))) {
+    const auto fetch = [&] { return recall(file); };
+    if (is_absent(round_.in.files, file.name) &&
+        (is_old || !uses_tier_ || !TRY(round_.attempt(file, fetch)))) {
       if (is_uploaded(file) || round_.was_evicted(file)) round_.out.evicted.push_back(file);
       note_what_is_let_go(file);
       return Found{.any_absent = true};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tier/chain.h"
+#include "tier/failing_files.h"
 #include "tier/manifest.h"
 
 namespace freezeframe::tier {
@@ -15,6 +16,7 @@ class GroupObjects {
   const std::shared_ptr<ObjectStore> store;
   const Home home;
   Chain<Manifest> manifests;
+  FailingFiles failing;
 
   const Manifest& manifest() const { return manifests.latest(); }
 

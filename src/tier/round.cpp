@@ -1,5 +1,6 @@
 #include "tier/round.h"
 
+#include "base/check.h"
 #include "history/reading/remote_files.h"
 #include "tier/capture.h"
 
@@ -24,6 +25,22 @@ Duration Round::wait_for_others() const {
 
 void Round::note_trouble(std::string trouble) {
   if (out.status.trouble.empty()) out.status.trouble = std::move(trouble);
+}
+
+Result<bool> Round::attempt(const FileRef& file, const std::function<Result<bool>()>& work) {
+  // Each failure may have taken a timeout, and other groups wait for their turn.
+  constexpr int failed_files_max = 4;
+  if (objects.failing.rests(file.name, in.now)) return false;
+  Result<bool> done = work();
+  if (done || failed_files_ == failed_files_max || !is_of_one_key(*objects.store, done.error()))
+    return done;
+  RARE_PATH("tier: a failing file is passed over");
+  ++failed_files_;
+  objects.failing.note(file.name,
+                       fmt::format("it fails for the object {} ({})", objects.home.key_of(file),
+                                   done.error().message),
+                       in.now, in.timing);
+  return false;
 }
 
 bool Round::is_absent(const FileRef& file) const {

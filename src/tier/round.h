@@ -89,6 +89,10 @@ class Round {
   // The first is shown.
   void note_trouble(std::string trouble);
 
+  // Does the work for one file. If the tier fails for that file alone, or lately has, this gives
+  // false, and the round goes on with the others.
+  Result<bool> attempt(const FileRef& file, const std::function<Result<bool>()>& work);
+
   bool is_absent(const FileRef& file) const;
   // Whether a file that is absent, and has no receipt, is taken to have had one. Then it is the
   // tier that has lost it, and no copy of this replica should wait for it.
@@ -101,6 +105,8 @@ class Round {
 
  private:
   Result<std::shared_ptr<File>> open(const FileRef& file) const;
+
+  int failed_files_ = 0;
 };
 
 }  // namespace freezeframe::tier

@@ -1,6 +1,5 @@
 // What an error means to the tier's loops: the uploader, the evictor, the auditors and the cutter.
-// None passes over anything for it. Each shows it in `status`, and tries the task again in its next
-// round.
+// Each shows it in `status`, and tries the task again in a later round.
 #pragma once
 
 #include <string>
@@ -11,7 +10,7 @@ namespace freezeframe::tier {
 
 enum class Setback {
   no_room,       // The round's other tasks go on, since they may make some.
-  out_of_reach,  // The round ends. For a dropped dataset the tier may be gone, so nothing is shown.
+  out_of_reach,  // The round ends, unless the error is of one key. A dropped dataset shows nothing.
   unexpected,    // The tier is not as it was taken to be. The round ends, so nothing is deleted.
 };
 

@@ -23,6 +23,8 @@ struct Timing {
   Duration doubt_after() const { return 3 * stagger(); }
   // Work that has waited this long is an alert.
   Duration overdue() const { return 6 * snapshot_every; }
+  // An object that keeps failing is tried at least this often.
+  Duration retry_pause_max() const { return 10 * overdue(); }
   // Each replica reads one of its objects back at least this often.
   Duration audit_every() const { return snapshot_every; }
 };

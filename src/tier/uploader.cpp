@@ -34,7 +34,8 @@ class Uploader::Walk {
     if (own_.has_stored(file) || !round_.in.base->keeps(file)) return true;
     // The tier has let its span go, and has yet to take it back.
     if (!manifest().kept.covers(file)) return true;
-    const bool stored = budget_.allows_more() && TRY(look_at(file));
+    const bool stored =
+        budget_.allows_more() && TRY(round_.attempt(file, [&] { return look_at(file); }));
     if (!stored && !file.is_late() && !file.is_rollup() &&
         (file.level == 0 || !budget_.allows_more())) {
       Instant& through = round_.out.status.stored_through;
@@ -127,6 +128,11 @@ Result<> Uploader::run(Round& round) {
   TRY(commit(round));
   TRY(visited);
   return {};
+}
+
+bool Uploader::has_stored_beneath(const FileRef& file) const {
+  return file.has_children() &&
+         std::ranges::any_of(stored_, [&](const auto& each) { return file.is_above(each.second); });
 }
 
 void Uploader::report(Round& round) const {
@@ -227,25 +233,31 @@ Result<> Uploader::read_back(Round& round) {
     if (!is_its_turn_to_read(round, upload, seen->second) || !budget.allows_more()) continue;
     budget.spend_a_request();
     budget.spend(upload.file.size);
-    const std::string key = objects.home.key_of(upload.file);
-    const auto read = objects.read(key, upload.file);
-    if (read && read->write != upload.write) {
-      RARE_PATH("tier: an object is written again before it is read back");
-      uploaded_.push_back({upload.file, round.in.node, round.in.host, upload.spans, read->write});
-    } else if (read) {
-      const Witness witness =
-          upload.host != round.in.host ? Witness::another_host : Witness::another_node;
-      const Bytes receipt = wrap(serialize(Receipt{upload, round.in.node, round.in.host}));
-      if (!TRY(objects.store->create(receipt_of(key, witness), receipt)))
-        TRY(objects.store->replace(receipt_of(key, witness), receipt));
-    } else if (read.error().code == ErrorCode::damaged) {
-      round.note_trouble(read.error().message + ", just after it was uploaded");
-    } else {
-      return fail(read.error());
-    }
-    finished_.push_back(upload);
+    const auto read = [&] { return read_back(round, upload); };
+    if (TRY(round.attempt(upload.file, read))) finished_.push_back(upload);
   }
   return {};
+}
+
+Result<bool> Uploader::read_back(Round& round, const Manifest::Upload& upload) {
+  GroupObjects& objects = round.objects;
+  const std::string key = objects.home.key_of(upload.file);
+  const auto read = objects.read(key, upload.file);
+  if (read && read->write != upload.write) {
+    RARE_PATH("tier: an object is written again before it is read back");
+    uploaded_.push_back({upload.file, round.in.node, round.in.host, upload.spans, read->write});
+  } else if (read) {
+    const Witness witness =
+        upload.host != round.in.host ? Witness::another_host : Witness::another_node;
+    const Bytes receipt = wrap(serialize(Receipt{upload, round.in.node, round.in.host}));
+    if (!TRY(objects.store->create(receipt_of(key, witness), receipt)))
+      TRY(objects.store->replace(receipt_of(key, witness), receipt));
+  } else if (read.error().code == ErrorCode::damaged) {
+    round.note_trouble(read.error().message + ", just after it was uploaded");
+  } else {
+    return fail(read.error());
+  }
+  return true;
 }
 
 }  // namespace freezeframe::tier

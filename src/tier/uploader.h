@@ -22,6 +22,7 @@ class Uploader {
 
   // Whether the file is known to be in the tier, with all that is beneath it.
   bool has_stored(const FileRef& file) const { return stored_.contains(file.name); }
+  bool has_stored_beneath(const FileRef& file) const;
   // Uploads this one file now, or mends its object. It is listed at the next `commit`.
   Result<> upload(Round& round, const FileRef& file);
   Result<> commit(Round& round);
@@ -31,6 +32,7 @@ class Uploader {
 
   WriteId next_write(const Round& round);
   Result<> read_back(Round& round);
+  Result<bool> read_back(Round& round, const Manifest::Upload& upload);  // True, unless it fails.
   static bool is_its_turn_to_read(const Round& round, const Manifest::Upload& upload, Uptime since);
   void report(Round& round) const;
 

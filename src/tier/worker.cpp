@@ -52,6 +52,7 @@ RoundOutcome Worker::run(const RoundInputs& inputs) {
   if (done && !round.is_keeper) done = work_as_a_seeker(round);
   if (!done) round.out.failure = done.error();
   if (round.out.failure) evictor_.survey(round, uploader_);
+  round.note_trouble(objects_->failing.trouble(inputs.now, inputs.timing));
   if (round.is_keeper) look_for_obstacles(round);
   if (round.is_keeper || round.out.failure) seeking_since_.reset();
   round.out.status.restorable_to = objects_->manifest().cut;
@@ -66,6 +67,11 @@ Result<> Worker::work_as_a_seeker(Round& round) {
     round.note_trouble(
         "this node stores nothing there, since it hears no node that does. The directory must be "
         "up and reach the same bucket or shared folder");
+  }
+  // A restored group's first keeper has yet to note which files are in its source.
+  if (!had_a_manifest_) {
+    evictor_.survey(round, uploader_);
+    return {};
   }
   TRY(audit(round));
   return evictor_.run(round, uploader_);
@@ -90,7 +96,9 @@ void Worker::work_as_a_keeper(Round& round) {
     const Result<> done = task();
     if (done) continue;
     if (!round.out.failure) round.out.failure = done.error();
-    if (&task == tasks.data() || setback_of(done.error().code) != Setback::no_room) break;
+    const bool others_may_work = setback_of(done.error().code) == Setback::no_room ||
+                                 is_of_one_key(*objects_->store, done.error());
+    if (&task == tasks.data() || !others_may_work) break;
   }
 }
 

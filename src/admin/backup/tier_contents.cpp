@@ -4,6 +4,7 @@
 #include "directory/health.h"
 #include "runtime/clock.h"
 #include "runtime/object_stores/open_store.h"
+#include "runtime/object_stores/patient_store.h"
 #include "text/time_text.h"
 #include "tier/branches.h"
 #include "tier/pieces.h"
@@ -137,7 +138,7 @@ bool is_url(std::string_view place) { return place.find("://") != std::string_vi
 Result<TierContents> TierContents::open(const std::string& url) {
   TierContents contents;
   contents.url_ = TRY(StoreUrl::parse(url)).text();
-  contents.store_ = open_object_store(contents.url_);
+  contents.store_ = runtime::patient(open_object_store(contents.url_));
   auto listed = tier::list_datasets(contents.store_);
   if (!listed)
     return fail(listed.error().code, "the tier {}: {}", contents.url_, listed.error().message);

@@ -51,27 +51,16 @@ class FolderStore final : public ObjectStore {
  public:
   explicit FolderStore(fs::path top) : top_(std::move(top)) {}
 
+  // A file that twice cannot be read, while another can, is damaged.
   Result<Bytes> get(const std::string& key, std::optional<Range> range) override {
-    const fs::path path = top_ / key;
-    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file && errno == ENOENT) return fail_errno("read", path.native());
-    struct stat status {};
-    if (!file || ::fstat(file.get(), &status) != 0)
-      return store_error(fail_errno("read", path.native()).value());
-    const auto size = static_cast<std::uint64_t>(status.st_size);
-    const std::uint64_t offset = range ? std::min(range->offset, size) : 0;
-    Bytes bytes(range ? std::min(range->size, size - offset) : size);
-    std::size_t done = 0;
-    while (done < bytes.size()) {
-      const ssize_t got =
-          ::pread(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
-      if (got == 0) break;
-      if (got < 0 && errno != EINTR) return store_error(fail_errno("read", path.native()).value());
-      if (got > 0) done += static_cast<std::size_t>(got);
-    }
-    bytes.resize(done);
-    if (!range) forget_pages(file);
-    return bytes;
+    const auto is_withheld = [](const Result<Bytes>& bytes) {
+      return !bytes && bytes.error().code != ErrorCode::not_found;
+    };
+    Result<Bytes> bytes = read(key, range);
+    if (!is_withheld(bytes) || !read(std::string(tier::tier_marker), {})) return bytes;
+    bytes = read(key, range);
+    if (!is_withheld(bytes) || !read(std::string(tier::tier_marker), {})) return bytes;
+    return fail(ErrorCode::damaged, "the object {} is unreadable ({})", key, bytes.error().message);
   }
 
   Result<bool> create(const std::string& key, ByteSpan bytes) override {
@@ -113,6 +102,29 @@ class FolderStore final : public ObjectStore {
  private:
   static std::string draft_of(const fs::path& path) {
     return fmt::format("{}.draft-{:016x}", path.native(), random_seed());
+  }
+
+  Result<Bytes> read(const std::string& key, std::optional<Range> range) const {
+    const fs::path path = top_ / key;
+    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file && errno == ENOENT) return fail_errno("read", path.native());
+    struct stat status {};
+    if (!file || ::fstat(file.get(), &status) != 0)
+      return store_error(fail_errno("read", path.native()).value());
+    const auto size = static_cast<std::uint64_t>(status.st_size);
+    const std::uint64_t offset = range ? std::min(range->offset, size) : 0;
+    Bytes bytes(range ? std::min(range->size, size - offset) : size);
+    std::size_t done = 0;
+    while (done < bytes.size()) {
+      const ssize_t got =
+          ::pread(file.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
+      if (got == 0) break;
+      if (got < 0 && errno != EINTR) return store_error(fail_errno("read", path.native()).value());
+      if (got > 0) done += static_cast<std::size_t>(got);
+    }
+    bytes.resize(done);
+    if (!range) forget_pages(file);
+    return bytes;
   }
 
   Result<> check_mounted() const {

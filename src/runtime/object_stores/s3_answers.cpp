@@ -54,6 +54,26 @@ Result<S3Listing> parse_s3_listing(ByteSpan xml) {
   return listing;
 }
 
+// `SlowDown` is Amazon's word for too many requests. MinIO's for a damaged object is
+// `SlowDownRead`.
+bool is_busy(const HttpAnswer& answer) {
+  if (answer.status < 400) return false;
+  const std::string name = parse_xml(answer.body).get("Error.Code", "");
+  return answer.status == 408 || answer.status == 429 || answer.status == 509 ||
+         name == "SlowDown" || name == "RequestLimitExceeded" ||
+         name == "PriorRequestNotComplete" || name.starts_with("RequestTimeout") ||
+         name.find("Throttl") != std::string::npos;
+}
+
+// A conflict is with another conditional write, which may yet fail.
+bool may_pass(const HttpAnswer& answer) {
+  const unsigned status = answer.status;
+  if (status == 409 || (status >= 500 && status <= 504 && status != 501) || is_busy(answer))
+    return true;
+  const std::string name = status == 400 ? parse_xml(answer.body).get("Error.Code", "") : "";
+  return name == "BadDigest" || name == "IncompleteBody";
+}
+
 Error s3_error_in(const HttpAnswer& answer) {
   const Xml xml = parse_xml(answer.body);
   const std::string name = xml.get("Error.Code", "");

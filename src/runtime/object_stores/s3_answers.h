@@ -12,6 +12,12 @@ struct S3Listing {
 
 Result<S3Listing> parse_s3_listing(ByteSpan xml);
 
+// Whether the same request may well succeed in a moment, as AWS's own libraries judge it.
+bool may_pass(const HttpAnswer& answer);
+// Whether the server is only too busy, or has waited too long for the request. That says nothing of
+// the object.
+bool is_busy(const HttpAnswer& answer);
+
 // With one of the codes of an ObjectStore.
 Error s3_error_in(const HttpAnswer& answer);
 

@@ -1,8 +1,11 @@
 #include "runtime/object_stores/s3_signing.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
 
@@ -51,6 +54,21 @@ std::string encode_s3_query(const std::map<std::string, std::string>& parameters
   for (const auto& [name, value] : parameters)
     query += fmt::format("{}{}={}", query.empty() ? "" : "&", name, percent_encoded(value, "-._~"));
   return query;
+}
+
+// Every server knows Content-MD5, but OpenSSL has no MD5 in its FIPS mode.
+void add_s3_checksum(HttpRequest& request) {
+  for (const auto& [header, kind] :
+       {std::pair("content-md5", EVP_md5()), std::pair("x-amz-checksum-sha256", EVP_sha256())}) {
+    std::array<std::uint8_t, EVP_MAX_MD_SIZE> sum{};
+    unsigned size = 0;
+    if (EVP_Digest(request.body.data(), request.body.size(), sum.data(), &size, kind, nullptr) ==
+        1) {
+      request.headers[header] = absl::Base64Escape(std::string(sum.begin(), sum.begin() + size));
+      return;
+    }
+    ERR_clear_error();
+  }
 }
 
 void sign_s3_request(HttpRequest& request, const S3Settings& settings, Instant now) {

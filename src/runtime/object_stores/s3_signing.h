@@ -10,6 +10,9 @@ namespace freezeframe::runtime {
 std::string encode_s3_path(std::string_view path);
 std::string encode_s3_query(const std::map<std::string, std::string>& parameters);
 
+// Adds a checksum of the body, without which a bucket with Object Lock takes no upload.
+void add_s3_checksum(HttpRequest& request);
+
 // Adds the headers that sign the request, its body, and all the headers that it has.
 void sign_s3_request(HttpRequest& request, const S3Settings& settings, Instant now);
 

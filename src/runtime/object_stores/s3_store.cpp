@@ -8,6 +8,7 @@
 #include "runtime/object_stores/s3_answers.h"
 #include "runtime/object_stores/s3_signing.h"
 #include "runtime/object_stores/timing.h"
+#include "tier/keys.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -16,17 +17,11 @@ constexpr std::size_t keys_listed_at_once = 256;
 
 bool is_success(const HttpAnswer& answer) { return answer.status / 100 == 2; }
 
-// A conflict is with another conditional write, which may yet fail.
-bool may_pass(unsigned status) {
-  return status == 409 || status == 429 || (status >= 500 && status <= 504 && status != 501);
-}
-
-// `SlowDown` is Amazon's word for too many requests. MinIO's for a damaged object is
-// `SlowDownRead`.
+// Such as an object in an archive class, or one whose key of encryption is gone.
 bool withholds(const Result<HttpAnswer>& answer) {
   if (!answer) return answer.error().code == ErrorCode::damaged;
-  return (answer->status == 500 || answer->status == 503) &&
-         s3_error_in(*answer).message.find(" SlowDown:") == std::string::npos;
+  return answer->status >= 400 && answer->status != 416 && !is_busy(*answer) &&
+         s3_error_in(*answer).code != ErrorCode::not_found;
 }
 
 Result<HttpAnswer> as_an_outage(Result<HttpAnswer> answer) {
@@ -67,7 +62,7 @@ class S3Store final : public ObjectStore {
   }
 
   Result<bool> create(const std::string& key, ByteSpan bytes) override {
-    HttpRequest request = request_for("PUT", key, bytes);
+    HttpRequest request = upload_of(key, bytes);
     request.headers["if-none-match"] = '*';
     const HttpAnswer answer = TRY(send(request));
     if (answer.status == 412) return false;
@@ -76,7 +71,7 @@ class S3Store final : public ObjectStore {
   }
 
   Result<> replace(const std::string& key, ByteSpan bytes) override {
-    return check(TRY(send(request_for("PUT", key, bytes))));
+    return check(TRY(send(upload_of(key, bytes))));
   }
 
   Result<> remove(const std::string& key) override {
@@ -129,9 +124,15 @@ class S3Store final : public ObjectStore {
     return fail(std::move(error));
   }
 
-  HttpRequest request_for(const char* method, const std::string& key, ByteSpan body = {}) const {
-    return {
-        .method = method, .path = encode_s3_path(fmt::format("/{}{}", prefix_, key)), .body = body};
+  HttpRequest request_for(const char* method, const std::string& key) const {
+    return {.method = method, .path = encode_s3_path(fmt::format("/{}{}", prefix_, key))};
+  }
+
+  HttpRequest upload_of(const std::string& key, ByteSpan bytes) const {
+    HttpRequest request = request_for("PUT", key);
+    request.body = bytes;
+    add_s3_checksum(request);
+    return request;
   }
 
   Result<Link> link() {
@@ -148,11 +149,16 @@ class S3Store final : public ObjectStore {
     return link_;
   }
 
+  // A listing would not show that the credential may read.
+  bool gives_another_object() {
+    const Result<HttpAnswer> answer = exchange(request_for("GET", std::string(tier::tier_marker)));
+    return answer && is_success(*answer);
+  }
+
   // A server that checks its own sums gives no wrong bytes. It fails for that key alone.
   Result<HttpAnswer> fetch(const std::string& key, const HttpRequest& request) {
     Result<HttpAnswer> answer = exchange(request);
-    if (!withholds(answer) || !list(key.substr(0, key.rfind('/') + 1), "", 1))
-      return as_an_outage(std::move(answer));
+    if (!withholds(answer) || !gives_another_object()) return as_an_outage(std::move(answer));
     answer = exchange(request);
     if (!withholds(answer)) return answer;
     return fail(ErrorCode::damaged, "the object {} is unreadable ({})", key,
@@ -169,7 +175,7 @@ class S3Store final : public ObjectStore {
       whole.path = settings.bucket_path + request.path;
       sign_s3_request(whole, settings, wall_now());
       HttpAnswer answer = TRY(client->send(whole));
-      if (!may_pass(answer.status) || attempt == store_timing::attempts_max) return answer;
+      if (!may_pass(answer) || attempt == store_timing::attempts_max) return answer;
       std::this_thread::sleep_for(pause);
     }
   }

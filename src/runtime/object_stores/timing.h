@@ -19,6 +19,10 @@ constexpr Duration mount_per_byte_max = 1us;
 constexpr int attempts_max = 4;
 constexpr Duration first_pause = 50ms;
 
+// A command that has read from a store waits out its outages for so long, as it cannot resume.
+constexpr Duration outage_waited_max = 15s;
+constexpr Duration outage_pause = 500ms;
+
 // A store that has fallen silent is tried this often, until nobody has called it for so long.
 constexpr Duration probe_pause = 200ms;
 constexpr Duration probed_unasked_max = 60s;

@@ -118,6 +118,8 @@ void FakeCluster::take_request(Machine* from, Peer to, const Message& message) {
   if (replica.takes_views && read.wanted_epoch && replica.epoch < *read.wanted_epoch) {
     replica.epoch = *read.wanted_epoch;
   }
+  if (replica.each_try_takes > 0ns && replica.parked.empty())
+    replica.works_until = now_.steady + replica.each_try_takes;
   std::erase_if(replica.parked, [&](const auto& parked) {
     return std::get<Read>(parked).id == read.id && std::get<Machine*>(parked) == from;
   });

@@ -28,6 +28,7 @@ class FakeCluster final : public Network {
     bool takes_views = false;       // V5
     bool gives_proxy = false;       // V7
     std::optional<ErrorCode> refusal;
+    Duration each_try_takes{};  // A request that finds it idle sets `works_until`.
     std::size_t drop_next = 0;  // Requests that are lost on the way.
     std::size_t requests = 0;
     std::size_t bursts = 0;  // Of requests sent in one turn.

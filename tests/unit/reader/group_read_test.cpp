@@ -425,6 +425,19 @@ TEST_F(OneGroup, AChosenWaitIsKeptWhenAGroupThatHasAnsweredFallsSilent) {
   EXPECT_TRUE(cluster.picture({past}, cluster.within(0s)));
 }
 
+TEST_F(OneGroup, AReadEndsThoughEveryReplicaIsSlowToFailIt) {
+  for (const Duration takes : {30ms, 700ms, 3000ms}) {
+    for_nodes({0, 1, 2}, [&](auto& replica) {
+      replica.refusal = ErrorCode::unavailable;
+      replica.each_try_takes = takes;
+      replica.gets_on = true;
+    });
+    const Duration began = cluster.elapsed();
+    EXPECT_EQ(cluster.picture({past}, cluster.within(1s)).error().code, ErrorCode::unavailable);
+    EXPECT_LT(cluster.elapsed() - began, 1500ms + 2 * takes);
+  }
+}
+
 TEST_F(OneGroup, AChosenWaitIsKeptWhenAGroupFallsSilentAtItsWork) {
   ASSERT_TRUE(cluster.picture({past}, cluster.within(1s)));
   for_nodes({0, 1, 2}, [](auto& replica) {

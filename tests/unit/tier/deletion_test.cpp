@@ -171,6 +171,27 @@ TEST_F(DeletionTest, AnOutageThatAFormerWriterCountedIsNotTakenOffALaterGrace) {
   EXPECT_EQ(blocks(), 1);
 }
 
+TEST_F(DeletionTest, AnObjectThatCannotBeDeletedIsNamedAndKeepsNoOther) {
+  ASSERT_TRUE(check_conditional_writes(*store));
+  ASSERT_TRUE(manifests.change([](Manifest& next) -> Result<> {
+    next.kept = need_from(4);
+    return {};
+  }));
+  const std::string key = home.key_of({FileName{1}, 0, second(2), second(3)});
+  bucket.failing_keys = {key};
+  Deleter deleter;
+  const auto pass = [&] {
+    Result<bool> has_more = true;
+    while (has_more == true) has_more = deleter.step(store, home, manifests);
+    return has_more;
+  };
+  EXPECT_THAT(pass().error().message, testing::HasSubstr(key));
+  EXPECT_EQ(blocks(), 2);
+  bucket.failing_keys.clear();
+  EXPECT_TRUE(pass());
+  EXPECT_EQ(blocks(), 1);
+}
+
 TEST_F(DeletionTest, ADroppedHoldStaysForItsGrace) {
   head.holds = {{1, second(-5), second(0)}};
   settle(-5, 0s);
