@@ -292,16 +292,6 @@ Result<Descriptor> lock_data_folder(const fs::path& folder, std::string_view clu
   return file;
 }
 
-Instant birth_of(const fs::path& folder) {
-  struct statx status {};
-  if (::statx(AT_FDCWD, (folder / owner_name).c_str(), 0, STATX_BTIME, &status) != 0 ||
-      (status.stx_mask & STATX_BTIME) == 0) {
-    return beginning_of_time;
-  }
-  return Instant(std::chrono::seconds(status.stx_btime.tv_sec) +
-                 Duration(status.stx_btime.tv_nsec));
-}
-
 std::optional<int> process_using(const fs::path& folder) {
   const Descriptor file(::open((folder / lock_name).c_str(), O_RDONLY | O_CLOEXEC));
   flock lock{.l_type = F_WRLCK};

@@ -23,9 +23,6 @@ bool is_memory_backed(const std::filesystem::path& folder);
 Result<Descriptor> lock_data_folder(const std::filesystem::path& folder, std::string_view cluster,
                                     NodeId node);
 
-// When the file system made that mark. The beginning of time if it does not say.
-Instant birth_of(const std::filesystem::path& folder);
-
 // The id of the other process that holds the lock, be it running or paused. The holder itself must
 // not ask: closing any descriptor of the file would release its lock.
 std::optional<int> process_using(const std::filesystem::path& folder);
