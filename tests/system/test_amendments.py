@@ -188,11 +188,10 @@ def test_a_row_whose_record_was_lifted_far_is_not_added(trio: Cluster, stable: b
 
 def test_the_stores_own_rows_are_not_added_if_their_times_are_out_of_order(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "5s")
-    with ff.connect(trio.file).writer() as writer:
-        assert writer.append("breaker", {"v": 0}, time=time.time_ns()).status == "saved"
-        first = time.time_ns()
-        for ms in 0, 10, 50, 20, 30, 20, 40, 60:
-            writer.append("breaker", {"v": ms}, time=first + ms * MS)
+    save(trio, "breaker", 0, time=f"@{time.time_ns()}")
+    first = time.time_ns()
+    write(trio, *(record("breaker", ms, seq=seq, time=f"@{first + ms * MS}")
+                  for seq, ms in enumerate((0, 10, 50, 20, 30, 20, 40, 60), 1)))
     span = (f"@{first - 1}", f"@{first + SECOND}")
     table = trio("range", *span, "--format", "csv", "--wait", "60s").stdout
     assert "lifted" in table

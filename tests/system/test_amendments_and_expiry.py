@@ -10,7 +10,7 @@ from python_package import freezeframe as ff
 from scripted_pmu import Counting
 from site_gateway import Gateway, final_records
 from usage import (EXPIRED, MS, SECOND, digests, import_text, nanos, now, picture, records_stored,
-                   rows)
+                   rows, save)
 
 STEP = 20 * MS
 
@@ -37,13 +37,13 @@ def amend(cluster: Cluster, sensor: str, text: str, *args: object) -> tuple[int,
 def test_a_file_fills_only_the_gaps_of_a_held_span(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--lateness", "5s")
     with ff.connect(trio.file).writer() as writer:
-        assert writer.append("lifted", {"v": 0}, time=time.time_ns()).status == "saved"
+        assert writer.append("start", {"v": 0}, time=time.time_ns()).status == "saved"
         start = time.time_ns() + 5 * STEP
         times = range(start - 2 * STEP, start + 53 * STEP, STEP)
         held, end = times[2:53], times[52]
         time.sleep(1.3)
-        for at in held[45], held[10]:
-            assert writer.append("lifted", {"v": 0}, time=at).status == "saved"
+        for seq, at in enumerate((held[45], held[10]), 1):
+            save(trio, "lifted", 0, seq=seq, time=f"@{at}")
         gaps = [*held[1:3], *held[-3:]]
         for sensor, own in ("start", times), ("end", times), ("gaps", set(times) - set(gaps)):
             for at in sorted(own):
