@@ -43,9 +43,7 @@ Admission::Admission(const GatewaySettings& settings, std::set<std::string> name
       gateway_(gateway),
       delays_(delays),
       doubts_(doubts),
-      comparison_(std::move(cluster_file), settings.dataset, feed) {
-  doubts_.set_life(gateway_.catalog()->find(settings_.dataset)->life);
-}
+      comparison_(std::move(cluster_file), settings.dataset, feed) {}
 
 Duration Admission::lateness() const {
   const CatalogPtr catalog = admin_.cached();

@@ -25,14 +25,9 @@ void DoubtedValues::collect() {
       std::ranges::move(std::exchange(device->misread_spans, {}), std::back_inserter(found));
     for (MisreadSpan& misread : found) pending_.push_back({std::move(misread)});
     changed_ = changed_ || !found.empty() || !state.clock_doubts.empty();
-    for (const auto& [sensor, from, to] : std::exchange(state.clock_doubts, {}))
-      pending_.push_back({{.span = {from, to}}, sensor, life_});
+    for (const auto& [sensor, from, to, life] : std::exchange(state.clock_doubts, {}))
+      pending_.push_back({{.span = {from, to}}, sensor, life});
   });
-}
-
-void DoubtedValues::set_life(Life life) {
-  const std::lock_guard lock(mutex_);
-  life_ = life;
 }
 
 Result<> DoubtedValues::store() {

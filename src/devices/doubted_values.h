@@ -17,9 +17,6 @@ class DoubtedValues {
   // Takes up what earlier runs left in `folders`. It writes in the last of them.
   DoubtedValues(const std::vector<std::filesystem::path>& folders, Feed& feed);
 
-  // The gateway's doubts of its clock name sensors of this dataset from now on.
-  void set_life(Life life);
-
   // Writes those that the devices have found since the last call.
   Result<> store();
 
@@ -45,7 +42,6 @@ class DoubtedValues {
   Feed& feed_;
   std::vector<std::filesystem::path> paths_;
   std::mutex mutex_;
-  Life life_{};
   std::vector<Pending> pending_;
   bool changed_ = false;  // Since it was written.
 };

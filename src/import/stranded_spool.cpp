@@ -12,6 +12,7 @@
 #include "formats/c37/capture.h"
 #include "formats/c37/data.h"
 #include "formats/characters.h"
+#include "gateway/clock/clocked_source.h"
 #include "gateway/records/held.h"
 #include "gateway/spool/entry.h"
 #include "runtime/clock.h"
@@ -143,6 +144,7 @@ class StrandedFiles {
     const auto take_entry = [&](File& file, std::uint64_t offset,
                                 const gateway::SpoolLabel& label) -> Result<bool> {
       gateway::SpoolBody body = TRY(gateway::read_entry(file, offset));
+      check_seconds(body, rows);
       judge_arrivals(body, sensors_correction);
       take(body.records, label.arrived, rows);
       return true;
@@ -160,6 +162,10 @@ class StrandedFiles {
     };
     note(damaged, "damaged or unfinished entries are left out");
     note(rows.early, "records came before their own times, and are left out");
+    note(rows.mistimed, "samples took their second from a wrong clock, and are marked bad_data");
+    note(rows.unchecked,
+         "samples took their second from a clock that no node had confirmed: check it against "
+         "another source");
     note(rows.unnamed,
          "sensors are in no catalogue that is left, so they and their channels are numbered");
     return contents;
@@ -174,6 +180,8 @@ class StrandedFiles {
   struct Rows {
     std::map<std::pair<SensorId, Layout>, OfSensor> sensors;
     std::size_t early = 0;
+    std::size_t mistimed = 0;
+    std::size_t unchecked = 0;
     std::size_t unnamed = 0;
   };
 
@@ -190,6 +198,21 @@ class StrandedFiles {
     for (const Field& field : layout) spec.channels.push_back({.field = field});
     formats::make_names_distinct(spec.channels);
     return spec;
+  }
+
+  // Only in the boot that wrote the entry can this machine's clock check that run's.
+  static void check_seconds(gateway::SpoolBody& body, Rows& rows) {
+    if (!body.unconfirmed_at) return;
+    const bool can_check = is_same_boot(body.boot, this_boot());
+    const Instant started = wall_now() - steady_now().time_since_epoch();
+    if (can_check &&
+        std::chrono::abs(started - body.machine_started) <= gateway::harmless_error_max)
+      return;
+    for (std::size_t row = 0; row < body.records.size(); ++row) {
+      if (body.tickets[row] != gateway::second_is_the_gateways) continue;
+      ++(can_check ? rows.mistimed : rows.unchecked);
+      if (can_check) body.records.flags[row] |= flag::bad_data;
+    }
   }
 
   // A run that never reached the cluster has left that to its successor. This machine's clock

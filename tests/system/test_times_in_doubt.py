@@ -74,13 +74,27 @@ def test_samples_that_a_wrong_clock_timed_in_an_outage_are_in_doubt(isolated: Cl
     assert "in_doubt" in isolated.run("late", "--all").stderr
 
 
+def test_an_import_of_their_spool_marks_them(isolated: Cluster, bus: Publisher) -> None:
+    send_seconds(bus)
+    text = 'slot = "bay"\n' + SAMPLES + "rate = 4000"
+    Gateway(isolated, text).stop()
+    with paused(isolated):
+        gateway = Gateway(isolated, text, wait=False, env=Clock(isolated.dir, -5).env)
+        eventually(gateway.spool_files)
+        gateway.stop()
+    isolated("import", *gateway.spool_files(), "--dataset", "kept")
+    wrong = misplaced(final_records(isolated, "--dataset", "kept", "--channels", "Ia", "--counts"))
+    assert wrong and all("bad_data" in each["flags"] for each in wrong)
+
+
 def test_frames_of_a_fast_gateway_and_a_fast_device_are_in_doubt(trio: Cluster,
                                                                  counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "1s")
     counting.ahead = PMU_RATE
     Gateway(trio, listing(counting), env=Clock(trio.dir, 1).env)
     eventually(lambda: all("in_doubt" in each["tags"] for each in sensors(trio).values()))
-    assert unmarked(trio, eventually(lambda: final_records(trio))) == []
+    # Nodes that are so far behind may close its stream, and the frames are then late.
+    assert unmarked(trio, eventually(lambda: [*final_records(trio), *late_log(trio)])) == []
 
 
 def test_so_are_those_of_a_gateway_of_the_library(trio: Cluster, tmp_path: Path) -> None:

@@ -9,9 +9,6 @@
 namespace freezeframe::gateway {
 namespace {
 
-// A clock that is off by less puts no prompt sample in another second.
-constexpr Duration harmless_error_max = 400ms;
-
 // A dispute has no end yet, so its span reaches as far ahead as the dispute has lasted, within
 // these bounds. It is renewed when half of that has passed, which costs a change of the catalogue.
 constexpr Duration ahead_min = 4s;
@@ -119,7 +116,8 @@ void ClockDoubts::on_left(const SpoolBody& body, const Hindsight& known) {
 std::vector<ClockDoubt> ClockDoubts::take() {
   std::vector<ClockDoubt> doubts;
   doubts.reserve(found_.size());
-  for (const auto& [sensor, doubt] : std::exchange(found_, {})) doubts.push_back(doubt);
+  for (const auto& [sensor, doubt] : std::exchange(found_, {}))
+    doubts.push_back({sensor, doubt.from, doubt.to, context_.dataset->life});
   return doubts;
 }
 

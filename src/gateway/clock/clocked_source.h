@@ -9,11 +9,15 @@ namespace freezeframe::gateway {
 constexpr std::uint64_t second_is_the_gateways = 0xC10C'5EC0'9D3A'71B5;
 constexpr std::uint64_t time_is_the_gateways = second_is_the_gateways + 2;
 
+// A clock that is off by less puts no prompt sample in another second.
+constexpr Duration harmless_error_max = std::chrono::milliseconds(400);
+
 // The sensor's records with stamps in [from, to] may have wrong times.
 struct ClockDoubt {
   SensorId sensor{};
   Instant from;
   Instant to;
+  Life life{};  // Of the dataset that has the sensor.
 };
 
 // The gateway calls these on its own thread, between polls.
