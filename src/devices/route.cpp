@@ -153,8 +153,7 @@ bool Router::drain() {
     for (; left > 0 && !route->queue.empty() && !awaits_the_clock(*route); --left) {
       std::memcpy(offer(*route, route->front()), &route->queued()[Reading::stored_size],
                   route->values_size);
-      if (offers_.back().ticket != gateway::second_is_the_gateways)
-        offers_.back().ticket |= gateway::kept_frame_bit;
+      offers_.back().ticket |= gateway::kept_frame_bit;
       take_off(*route, route->stride());
     }
     return route->queue.empty();

@@ -209,7 +209,7 @@ class StrandedFiles {
         std::chrono::abs(started - body.machine_started) <= gateway::harmless_error_max)
       return;
     for (std::size_t row = 0; row < body.records.size(); ++row) {
-      if (body.tickets[row] != gateway::second_is_the_gateways) continue;
+      if (gateway::time_mark_in(body.tickets[row]) != gateway::second_is_the_gateways) continue;
       ++(can_check ? rows.mistimed : rows.unchecked);
       if (can_check) body.records.flags[row] |= flag::bad_data;
     }

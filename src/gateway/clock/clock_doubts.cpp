@@ -86,7 +86,7 @@ void ClockDoubts::on_offers(std::span<const Offer> offers) {
     }
     if (!watches_offers()) continue;
     earliest_arrival_ = std::min(earliest_arrival_, context_.clock_read_at - offer.waited);
-    if (context_.clock_confirmed || offer.ticket != second_is_the_gateways) continue;
+    if (context_.clock_confirmed || time_mark_in(offer.ticket) != second_is_the_gateways) continue;
     widen(provisional_, {offer.key.sensor, time - stamp_slack, time + stamp_slack});
     provisional_least_ = std::min(provisional_least_, context_.clock_at(Uptime{}));
     provisional_most_ = std::max(provisional_most_, context_.clock_at(Uptime{}));
@@ -108,7 +108,7 @@ void ClockDoubts::on_left(const SpoolBody& body, const Hindsight& known) {
     const Instant stamp = nearest_stampable(body.records.stamp[row]);
     const bool may_be_saved =
         known.possible_from <= stamp && stamp <= known.start.wall + known.max_skew;
-    if (body.tickets[row] == second_is_the_gateways || (!started && may_be_saved))
+    if (time_mark_in(body.tickets[row]) == second_is_the_gateways || (!started && may_be_saved))
       widen(found_, {body.records.sensor[row], stamp - stamp_slack, stamp + stamp_slack});
   }
 }
