@@ -556,6 +556,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [`publish` sent one PMU as another, and a relay as absent](publish-sent-another-pmu.md)
 - [Python aborted at its exit beside a subscriber](python-aborted-at-its-exit.md)
 - [Python and new sensors](python-and-new-sensors.md)
+- [Python and SQL left out a backlog in silence](python-and-sql-left-out-a-backlog-in-silence.md)
 - [Python could not append many records of one wide sensor](a-wide-sensor-in-python.md)
 - [Python hung after a fork](python-after-a-fork.md)
 - [Python rounded integers beside a null](python-rounded-beside-a-null.md)
