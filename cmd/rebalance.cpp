@@ -28,8 +28,9 @@ void print(const Options& options, const Dataset& before,
   Json moved = Json::array();
   for (const auto& [id, to] : moves) {
     const Sensor* sensor = before.find(id);
-    new_loads[sensor->group] -= sensor->timing.load();
-    new_loads[to] += sensor->timing.load();
+    const std::uint64_t load = sensor->retired ? 0 : sensor->timing.load();
+    new_loads[sensor->group] -= load;
+    new_loads[to] += load;
     moved.push_back({{"sensor", sensor->name}, {"from", sensor->group}, {"to", to}});
   }
   Table table({"GROUP", "RECORDS/S BEFORE", "AFTER"});

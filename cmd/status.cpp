@@ -114,6 +114,7 @@ std::string describe(const Diagnosis& diagnosis, bool all) {
   for (const std::string& warning : diagnosis.warnings) {
     text += fmt::format("Warning: {}.\n", printable(warning));
   }
+  for (const std::string& note : diagnosis.notes) text += fmt::format("Note: {}.\n", note);
   text += describe_rejections(diagnosis.rejections, all);
   text += describe_classes(diagnosis.classes);
   std::vector<GroupDiagnosis> groups = diagnosis.groups;
@@ -142,6 +143,8 @@ Result<> run(const Options& options, bool names_a_dataset) {
   Diagnosis diagnosis = TRY(diagnose(survey, options.dataset, may_be_missing));
   std::ranges::move(warnings_of_credentials(admin->cluster(), *survey.catalog),
                     std::back_inserter(diagnosis.warnings));
+  if (auto note = note_on_unseen_credentials(admin->cluster(), *survey.catalog))
+    diagnosis.notes.push_back(std::move(*note));
   options.common.print(to_json(diagnosis), describe(diagnosis, options.all));
   return {};
 }

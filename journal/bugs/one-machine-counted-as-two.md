@@ -11,6 +11,6 @@
 **Options.** `/etc/machine-id` is the same on cloned machines, and a machine's least address may be a container bridge's, which all share. The boot id alone would make a rehearsal on one machine a single host,
 so loopback addresses stay apart, and so do namespaces while the whole cluster has one kernel.
 
-**Cost.** A few bytes in a node's status. Virtual machines on one server still look like separate hosts: nothing inside them shows otherwise.
+**Cost.** A few bytes in a node's status. Virtual machines on one server still look like separate hosts: nothing inside them shows otherwise. So `status` says what it assumes of hosts that have no rack label.
 
 **Tests.** `test_machines_with_two_addresses.py` and `Machines.*`.

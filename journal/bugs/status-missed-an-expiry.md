@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Not fixed.** On a machine without the register, `status` cannot see a gateway's credential; the gateway's own metric does. Nodes could tell of their visitors, but a session keeps its old certificate after a renewal, so that warning would never end.
+**What is left.** On a machine without the register, `status` says that it cannot see the credential of a gateway that is not connected; the gateway's own metric does. Nodes could tell of their visitors, but a session keeps its old certificate after a renewal, so that warning would never end.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/clock.h"
 #include "runtime/security/certificates.h"
@@ -60,6 +61,23 @@ std::vector<std::string> warnings_of_credentials(const ClusterFile& cluster,
       warnings.push_back(fmt::format("\"{}\" in `revoked` matches no known credential", entry));
   }
   return warnings;
+}
+
+std::optional<std::string> note_on_unseen_credentials(const ClusterFile& cluster,
+                                                      const Catalog& catalog) {
+  if (!cluster.uses_tls()) return std::nullopt;
+  std::set<std::string> listed;
+  for (const Issued& each : list_issued(cluster).value_or(std::vector<Issued>()))
+    listed.insert(each.identity.serial);
+  const auto is_unseen = [&](const auto& each) {
+    const auto& [serial, revoked] = each;
+    return !revoked && !listed.contains(serial);
+  };
+  // The cluster may never have been told of any, and only the authority's folder lists them all.
+  if (!catalog.credentials.empty() && std::ranges::none_of(catalog.credentials, is_unseen))
+    return std::nullopt;
+  return "this machine cannot see when the credential of a reader, or of a gateway that is not "
+         "connected, expires; run `freezeframe status` where they were issued";
 }
 
 }  // namespace freezeframe

@@ -11,4 +11,8 @@ namespace freezeframe {
 std::vector<std::string> warnings_of_credentials(const ClusterFile& cluster,
                                                  const Catalog& catalog);
 
+// Says that this machine cannot see the expiry of some credentials, if its list lacks any.
+std::optional<std::string> note_on_unseen_credentials(const ClusterFile& cluster,
+                                                      const Catalog& catalog);
+
 }  // namespace freezeframe

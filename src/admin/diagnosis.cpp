@@ -252,8 +252,12 @@ void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {
   }
   Nodes down;
   Nodes down_and_empty;
+  Nodes to_strike;
   for (const NodeDiagnosis& node : diagnosis.nodes) {
-    if (node.state != "down" || (node.drained && !holders.contains(node.id))) continue;
+    if (node.state != "down") continue;
+    const bool is_empty = !holders.contains(node.id);
+    if (is_empty && !node.machine.struck && survey.has_writer) to_strike.push_back(node.id);
+    if (is_empty && (node.drained || node.machine.struck)) continue;
     (holders.contains(node.id) || !survey.has_writer ? down : down_and_empty).push_back(node.id);
   }
   if (!down.empty()) {
@@ -264,6 +268,26 @@ void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {
     diagnosis.warnings.push_back(
         fmt::format("no answer from {}; no replica is there", describe_nodes(down_and_empty)));
   }
+  // I6. A canvass does without one node, and no more.
+  if (to_strike.size() > 1) {
+    diagnosis.warnings.push_back(fmt::format(
+        "a group that lost a disk in a power cut would wait for {}; run `freezeframe strike` on "
+        "those that are gone for good",
+        describe_nodes(to_strike)));
+  }
+}
+
+// Nothing inside virtual machines shows that they share a server.
+void note_unlabelled_hosts(const Survey& survey, Diagnosis& diagnosis) {
+  const auto is_unlabelled = [](const auto& each) {
+    const Survey::Machine& machine = each.second;
+    return machine.running && (machine.rack.empty() || machine.rack == machine.host);
+  };
+  if (diagnosis.survival.now < Loss::host || std::ranges::none_of(survey.nodes, is_unlabelled))
+    return;
+  diagnosis.notes.emplace_back(
+      "hosts with no rack label are taken to be separate servers. If some are virtual machines on "
+      "one server, give those the same label");
 }
 
 void warn_of_drains(const Survey& survey, Diagnosis& diagnosis) {
@@ -528,6 +552,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset, boo
   warn_of_cut_links(survey, diagnosis);
   warn_of_missing_replicas(survey, diagnosis);
   warn_of_silent_nodes(survey, diagnosis);
+  note_unlabelled_hosts(survey, diagnosis);
   warn_of_drains(survey, diagnosis);
   warn_of_strange_nodes(survey, diagnosis);
   warn_of_filling_disks(diagnosis);

@@ -81,6 +81,7 @@ struct Diagnosis {
   std::size_t clocks_tracked = 0;
   std::vector<TrackedClock> worst_clocks;  // A few of those, the furthest off first.
   std::vector<std::string> warnings;
+  std::vector<std::string> notes;     // What it assumes, or cannot see. They call for no action.
   std::vector<CrowdedGroup> crowded;  // Of every dataset, and the directory.
   Survival survival;
   std::optional<GroupId> stopped;  // One, of any dataset, that has no majority.

@@ -162,6 +162,7 @@ Json to_json(const Diagnosis& diagnosis) {
           {"survives_at_best", directory::name_of(diagnosis.survival.at_best)},
           {"crowded", list_json(diagnosis.crowded, crowded_json)},
           {"warnings", diagnosis.warnings},
+          {"notes", diagnosis.notes},
           {"collectors", collectors_json(diagnosis.collectors)}};
 }
 

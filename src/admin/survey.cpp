@@ -108,6 +108,7 @@ Result<Survey> take_survey(Admin& admin) {
         (is_collector(server.id) ? survey.collectors : survey.nodes)[server.id];
     machine = {server.address.host, server.address.text(), server.rack,
                answers.contains(server.id)};
+    machine.struck = server.struck;
     machine.pid =
         machine.running ? admin.process_of(server.id) : local_process_of(cluster, server.id);
     if (!machine.running) continue;

@@ -15,6 +15,7 @@ struct Survey {
     std::string version;  // Empty if it does not answer.
     std::vector<std::string> warnings;
     std::optional<NodeFacts> facts;
+    bool struck = false;
   };
 
   CatalogPtr catalog;

@@ -43,7 +43,7 @@ class Auditor {
   explicit Auditor(AuditWords show) : show_(show) {}
 
   Result<> take(Entry entry) {
-    made_ = {entry.time, std::move(entry.author)};
+    made_ = {entry.time ? entry.time : entry.own_time, std::move(entry.author)};
     for (const GroupId id : entry.recovered) {
       const Group* group = catalog_.find(id);
       made_.dataset = group != nullptr ? group->dataset : "";

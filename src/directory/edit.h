@@ -84,10 +84,12 @@ std::string dataset_in(const Edit& edit);
 struct Entry {
   RequestId request{};  // Zero for the writer's own.
   Edits edits;
-  std::optional<Instant> time;  // By the writer's clock.
+  std::optional<Instant> time;  // Of a request, by the writer's clock.
   Author author;
   std::vector<GroupId> recovered;  // As in a NoteRecovery.
   std::vector<NoteCredentials::Credential> credentials;
+  // Of one of the writer's own, for the audit. A `time` would change how its edits apply.
+  std::optional<Instant> own_time;
 };
 
 // Safe on any entry. One that the writer did not make may fail part-way.

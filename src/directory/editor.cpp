@@ -103,8 +103,10 @@ Uptime Editor::on_turn(Now now) {
   } else if (writer_.unacked().empty() && reconciler_.due() <= now.steady) {
     // The reconciler acts on other groups, so it must see nothing that may yet be undone.
     Edits edits = reconciler_.tend(catalog_, *writer_.config(), now);
-    if (!edits.empty())
-      CHECK(write({.edits = std::move(edits)}, now), "the reconciler's edits fit");
+    if (!edits.empty()) {
+      const Entry entry{.edits = std::move(edits), .author{"the directory"}, .own_time = now.wall};
+      CHECK(write(entry, now), "the reconciler's edits fit");
+    }
     next = now.steady;
   } else if (const auto request = next_request(now);
              request != requests_.end() && writer_.unacked().size() < unacked_batches_max &&

@@ -7,14 +7,15 @@ from harness import Cluster, eventually
 from nodes import kill_nodes, start_nodes, state_of, status
 from steady_load import SteadyLoad
 from test_spreading import MakeMachines, make_machines
-from usage import MakeCluster, digest, digests, group_of, import_text, picture, place, rows, save
+from usage import (MakeCluster, digest, digests, group_of, import_text, nanos, now, picture, place,
+                   rows, save)
 
 __all__ = ["make_machines"]
 
 
 def in_use(cluster: Cluster, dataset: str = "live") -> set[int]:
-    now = cluster.json("status", "--json", "--dataset", dataset)
-    return {node for group in (*now["groups"], now["directory"])
+    state = cluster.json("status", "--json", "--dataset", dataset)
+    return {node for group in (*state["groups"], state["directory"])
             for node in group["members"] + group["learners"]}
 
 
@@ -121,3 +122,23 @@ def test_the_audit_lists_credentials(make_cluster: MakeCluster) -> None:
     cluster("cert")
     assert [after.split(",")[0] for name, after in audited(cluster, "credential")
             if name == "alice"] == ["issued as reader", "revoked as reader"]
+
+
+def test_a_retired_sensor_moves_no_load(cluster: Cluster) -> None:
+    cluster("sensors", "old", "--add", "v", "--rate", 4000)
+    if group_of(cluster, "old") != 1:
+        cluster("sensors", "old", "--move-to", 1)
+    cluster("sensors", "old", "--retire")
+    table = cluster("rebalance", "--remove-groups", 1, "--dry-run").stdout
+    assert [line.split() for line in table.splitlines()[1:3]] == [["0", "0", "0"], ["1", "0", "0"]]
+
+
+def test_the_audit_has_the_time_and_author_of_a_new_roster(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=1)
+    began = now()
+    cluster("drain", 2)
+    rosters = [each for each in cluster.json("audit", "--json")["changes"]
+               if each["what"] == "roster"]
+    assert rosters
+    for each in rosters:
+        assert nanos(began) < nanos(each["when"]) < nanos(now()) and each["who"] == "the directory"

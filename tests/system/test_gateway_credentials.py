@@ -29,6 +29,8 @@ def test_a_run_whose_credential_is_unfit_keeps_its_frames(make_cluster: Callable
 def test_status_tells_of_an_expiry_on_any_machine(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, tls=True)
     cluster("cert", "north", "--role", "writer", "--days", 1, "--out", own := cluster.dir / "n.pem")
+    assert "cannot see" not in cluster("status").stdout
     (cluster.dir / "certs/issued.txt").unlink()
+    assert "cannot see when the credential" in cluster("status").stdout
     Script(cluster, env=cluster.env | {"FREEZEFRAME_CERT": str(own)}).save("relay")
     eventually(lambda: "'north' expires" in cluster("status").stdout)

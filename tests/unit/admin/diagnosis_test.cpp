@@ -61,6 +61,12 @@ TEST_F(Diagnose, OneWrongClockOrOneDeadReplicaHoldsNothing) {
   EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("no answer from node 2")));
 }
 
+TEST_F(Diagnose, SaysThatItTakesUnlabelledHostsToBeSeparateServers) {
+  EXPECT_THAT(diagnosis().notes, ElementsAre(HasSubstr("taken to be separate servers")));
+  for (auto& [id, node] : survey.nodes) node.rack = "rack-" + node.host;
+  EXPECT_THAT(diagnosis().notes, testing::IsEmpty());
+}
+
 TEST_F(Diagnose, AGroupIsJudgedByItsOwnRosterWhileTheDirectoryIsDown) {
   survey.has_writer = false;
   Config& config = *replica(2).config;
