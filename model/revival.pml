@@ -4,7 +4,8 @@
  * stand-ins. That branch then replaces replicas and loses disks, one at a time. Any node may be
  * slow to answer for any time, so no step says which nodes are down. A term is built in one step.
  * Or two replacements take the group off nodes 1 and 2, and node 0 goes back to before both.
- * Node 2 may go back to an image from before the recovery, with or without a reboot.
+ * Node 2 may go back to an image from before the recovery, with or without a reboot. Nodes 0 and 1
+ * may still list the stand-ins as drained.
  */
 
 #include "notation.pml"
@@ -15,6 +16,7 @@
 #define OLD_DISK_IS_A_WITNESS   4
 #define NOTE_OUTLASTS_A_FORCE   5
 #define ONLY_FORCE_IS_TOLD      6
+#define PEERS_LISTS_EXCUSE      7
 
 #define DEAD_DISK_AND_DEAD_SPARE 1
 #define CRASH_WITH_NO_ANSWERS    2
@@ -35,7 +37,9 @@ bit  reached;
 
 hidden byte given_up_stays_so;
 
-#define SILENT (OTHERS & ~confirmed)
+#define DRAINED_ONCE (BIT(3) | BIT(4))
+#define EXCUSED (BUG == PEERS_LISTS_EXCUSE && !IN(2, on_first) -> DRAINED_ONCE : 0)
+#define SILENT (OTHERS & ~confirmed & ~EXCUSED)
 #define NEED_NOT_ASK \
   (IN(2, on_first) -> (noted || BUG == OLD_DISK_IS_A_WITNESS) : BUG == EMPTY_DISK_IS_A_WITNESS)
 #define THIRD_DISK_COUNTS \

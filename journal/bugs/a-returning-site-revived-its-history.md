@@ -24,4 +24,7 @@ That cannot be avoided: those two could be the stand-ins. It holds even if one r
 - Waiting for every node would have stopped any cluster that had ever retired two machines, since those stay in the cluster file. Hence the list of drained nodes.
   At first an empty disk answered with an empty list, so a dead disk in each of two groups made both wait for those. An independent test of the fix found that.
 
-**What is left.** An image of C's disk from before the recovery [needed more](an-old-disk-revived-a-roster.md). Nodes are also wrongly excused if they were undrained and given the group, and no node that heard of that answers.
+**What is left.** An image of C's disk from before the recovery [needed more](an-old-disk-revived-a-roster.md).
+
+**A later fix.** The peers' lists of drained nodes could be from before the recovery, and so excused the very stand-ins. An empty or damaged disk now excuses nobody (`PEERS_LISTS_EXCUSE` in the model), and `strike` takes dead nodes out of the canvass.
+The price is an operator after a power cut with a dead disk, if two nodes are off and not struck. `status` warns of that beforehand.

@@ -18,6 +18,6 @@ That cannot be avoided: to A, B and C the two cases are the same disks and the s
 - A file's inode would show a folder that was copied back, but not a snapshot of the device. Not built.
 - The model showed that a note must be marked before a forced term: a replica that is never verified writes no new one, and its old image would match the old note.
 
-**What is left.** Nobody asks a stand-in that was drained, gone or not in the cluster file, by the word of all three disks. If no other node that knows answers, only I7 ends the old roster. Asking for ever is the only other choice.
+**What is left.** Nobody asks a stand-in that is struck or missing from the cluster file. Nor does an old image ask one that was drained or gone by its own list and its peers'. If no other node that knows answers, only I7 ends the old roster. Asking for ever is the only other choice.
 
 **Tests.** `model/revival.pml`, `test_an_old_disk_does_not_revive_it`, the story `trap-old-roster-with-a-wiped-leaver`, and `sim --lost-site` with its planted bugs. The simulator no longer spares images from before two replacements.

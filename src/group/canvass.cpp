@@ -17,7 +17,11 @@ void Canvass::overhear(NodeId from, const Message& message, Now now) {
   const auto* body = std::get_if<GroupMessage>(&message.body);
   const auto* hello = std::get_if<Hello>(body);
   // Beside a verified majority, nobody need be asked.
-  if (hello != nullptr && !hello->verified && !hello->has_left && may_have_forgotten() &&
+  const auto lacks_a_majority = [this](const Hello& peer) {
+    return !peer.verified ||
+           std::ranges::any_of(peer.unheard, [this](NodeId node) { return node != state_.self; });
+  };
+  if (hello != nullptr && lacks_a_majority(*hello) && !hello->has_left && may_have_forgotten() &&
       (state_.intact() || (hello->intact && hello->accepted != Term{}))) {
     needed_until_ = now.steady + timing::presence;
     life_ = state_.intact() ? state_.shown_life : message.life;
@@ -29,7 +33,6 @@ void Canvass::overhear(NodeId from, const Message& message, Now now) {
 void Canvass::on_answer(NodeId from, const ReplicaStatus& status) {
   CanvassAnswer answer = status.canvassed.value_or(CanvassAnswer{round_});
   if (answer.canvass != round_ || status.role == ReplicaStatus::Role::failed) return;
-  if (answer.drained && !answer.unused) answer.unused = {*answer.drained};
   this_round_[from] = std::move(answer);
   if (differ(status.life, life_)) return;
   Term& branch = branches_[from];
@@ -74,24 +77,23 @@ Uptime Canvass::on_turn(Now now) {
   return ask_at_ = now.steady + timing::heartbeat;
 }
 
-// An empty disk has no list of its own. A node that has only just gone may merely be cut off from
-// the directory, with this one; so it must have been gone when this disk was written too.
+// Only this disk can show that a node was out of use when the disk was last written: the peers'
+// lists may be from before a forced recovery. So an empty or damaged disk excuses nobody.
 Nodes Canvass::excused_by(const Answers& answers) const {
-  std::vector<const UnusedNodes*> lists;
-  if (cluster_.unused) lists.push_back(&*cluster_.unused);
+  if (!state_.intact() || !cluster_.unused) return {};
+  std::vector<const UnusedNodes*> lists{&*cluster_.unused};
   for (const auto& [from, answer] : answers) {
     if (answer.unused) lists.push_back(&*answer.unused);
   }
-  if (lists.empty()) return {};
   const auto age = [](const UnusedNodes* list) { return std::pair(list->branch, list->version); };
   const auto newest = age(std::ranges::max(lists, {}, age));
-  std::erase_if(lists, [&](const UnusedNodes* list) { return age(list) < newest; });
+  std::erase_if(lists, [&](const UnusedNodes* list) {
+    return list != &*cluster_.unused && age(list) < newest;
+  });
   Nodes excused;
   std::ranges::copy_if(cluster_.all, std::back_inserter(excused), [&](NodeId node) {
-    const bool was_gone =
-        state_.intact() && cluster_.unused && contains(cluster_.unused->gone, node);
-    return std::ranges::all_of(lists, [&](const UnusedNodes* list) {
-      return contains(list->drained, node) || (was_gone && contains(list->gone, node));
+    return std::ranges::all_of(lists, [node](const UnusedNodes* list) {
+      return contains(list->drained, node) || contains(list->gone, node);
     });
   });
   return excused;

@@ -65,7 +65,7 @@ bool needs_starting(const ClusterFile& cluster, NodeId node) {
 Result<> start_and_wait(const ClusterFile& cluster, Lifetime lifetime,
                         std::vector<Child>& children) {
   for (const NodeEntry& node : cluster.servers()) {
-    if (!needs_starting(cluster, node.id)) continue;
+    if (node.struck || !needs_starting(cluster, node.id)) continue;
     if (is_listening(node.address)) {
       if (local_process_of(cluster, node.id)) continue;
       return fail(
