@@ -12,8 +12,7 @@ Result<> print_picture(Reading& reading) {
     fmt::print(stderr, "at {}: {} sensors\n", format_instant(at), records.size());
   }
   TRY(reading.raw() ? emit_raw(records, false) : reading.output().picture(picture));
-  print_notice(find_gap_notice(reading.reader(), picture, reading.options()));
-  reading.print_late_notice({&at, 1});
+  reading.print_notices(picture);
   return {};
 }
 

@@ -218,10 +218,6 @@ Result<> emit(std::string_view text) {
   return fail(ErrorCode::failed, "cannot write the output: {}", std::strerror(errno));
 }
 
-void print_notice(const GapNotice& notice) {
-  if (const std::string text = notice.text(); !text.empty()) fmt::print(stderr, "{}\n", text);
-}
-
 Result<> emit_raw(const Records& records, bool in_stream) {
   Bytes bytes(in_stream ? sizeof(std::uint64_t) : 0);
   encode_records(records, bytes);

@@ -3,7 +3,6 @@
 
 #include "command.h"
 #include "frontend/answer_output.h"
-#include "frontend/gap_notice.h"
 #include "frontend/notices.h"
 #include "web/read_arguments.h"
 
@@ -78,9 +77,6 @@ class Reading {
 
 // Writes to standard output, and fails if that is full or closed.
 Result<> emit(std::string_view text);
-
-// To standard error, if it has anything to say.
-void print_notice(const GapNotice& notice);
 
 // The canonical encoding. In a stream of tables, each follows its length in 64 bits.
 Result<> emit_raw(const Records& records, bool in_stream);

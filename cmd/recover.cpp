@@ -3,10 +3,13 @@
 #include <thread>
 
 #include "admin/holdup.h"
+#include "admin/losses_foreseen.h"
 #include "admin/lost_sensors.h"
 #include "admin/lost_sites.h"
 #include "admin/stand_ins.h"
 #include "operator.h"
+#include "runtime/clock.h"
+#include "text/time_text.h"
 
 namespace freezeframe::recover_command {
 namespace {
@@ -21,11 +24,14 @@ constexpr Duration settle_time = 1s;
 
 constexpr Duration roster_patience = 20s;
 
+// A span ends a little ahead of the clocks, and records are late until then.
+constexpr Duration span_end_patience = 1min;
+
 constexpr const char* risk =
-    "Going on without the missing replicas trusts the disks that are here to be up to date.\n"
-    "If one of them was restored from a backup, is empty, or had fallen behind when the others\n"
-    "stopped, saved records may be lost, and pictures already given out may change.\n"
-    "Bringing the missing replicas back risks nothing.\n";
+    "The missing replicas may have saved records, and given pictures, that the disks here lack.\n"
+    "So every read that needs such a group in its span is `lost`, for ever. Records of the span\n"
+    "that gateways still hold go to the late log. Bringing the missing replicas back, even with\n"
+    "empty disks, loses nothing if two disks are sound.\n";
 
 constexpr const char* risk_of_one =
     "Where only one replica is left, other nodes take the places of the missing two. Make sure\n"
@@ -43,6 +49,7 @@ struct Waits {
   std::map<GroupId, StandIns> stand_ins;
   std::vector<Holdup> all;
   std::vector<GroupId> groups;  // All that wait.
+  Survey survey;
 };
 
 Result<Waits> find_waits(Admin& admin) {
@@ -65,11 +72,33 @@ Result<Waits> find_waits(Admin& admin) {
       if (!contains(waits.helped[id], each.joining)) waits.helped[id].push_back(each.joining);
     }
   }
+  waits.survey = survey;
   return waits;
+}
+
+std::string foresee_loss(const Group& group, const GroupStatus& status) {
+  if (group.id == directory_group)
+    return "The directory may lose its latest changes, and other groups may then prove to wait";
+  const std::string name =
+      fmt::format("Recovering {} of '{}'", describe_group(group.id), printable(group.dataset));
+  const Instant known = known_final(status);
+  const bool is_archive = std::ranges::any_of(status, [](const auto& each) {
+    return each.second.config && each.second.config->settings.kind == DatasetKind::archive;
+  });
+  if (is_archive || group.state == Group::State::forming) return name + " loses no instant";
+  if (known == beginning_of_time) return name + " may lose every instant up to the recovery";
+  return fmt::format("{} may lose every instant after {}, up to the recovery", name,
+                     format_instant(known));
 }
 
 Result<> get_consent(const Options& options, const Waits& waits) {
   for (const Holdup& holdup : waits.all) fmt::print(stderr, "{}.\n", printable(holdup.why));
+  fmt::print(stderr, "\n");
+  for (const auto& [id, nodes] : waits.helped) {
+    const Group& group = waits.survey.catalog->groups.at(id);
+    TRY(check_can_mark_loss(waits.survey, group));
+    fmt::print(stderr, "{}.\n", foresee_loss(group, waits.survey.status.at(id)));
+  }
   fmt::print(stderr, "\n{}{}\n", risk, waits.stand_ins.empty() ? "" : risk_of_one);
   if (!options.trust_disks) return fail(ErrorCode::unsafe, "give --trust-disks to take that risk");
   if (options.yes || isatty(STDIN_FILENO) == 0) return {};
@@ -79,26 +108,48 @@ Result<> get_consent(const Options& options, const Waits& waits) {
 
 ClusterStatus ask_for_trust(Admin& admin, std::map<GroupId, Nodes> waiting, const Waits& waits) {
   ClusterStatus answers;
-  for (const auto& [id, stand_ins] : waits.stand_ins) {
-    if (const auto group = waiting.extract(id)) {
-      answers.merge(admin.ask_replicas({{id, group.mapped()}},
-                                       Amend{.trust_disks = true, .stand_ins = stand_ins},
-                                       timing::answer_wait));
-    }
+  for (const auto& [id, nodes] : waits.helped) {
+    Amend amend{.trust_disks = true, .clock = wall_now()};
+    if (waits.stand_ins.contains(id)) amend.stand_ins = waits.stand_ins.at(id);
+    amend.is_forming = waits.survey.catalog->groups.at(id).state == Group::State::forming;
+    if (amend.stand_ins.empty() && !amend.is_forming) continue;
+    if (const auto group = waiting.extract(id))
+      answers.merge(admin.ask_replicas({{id, group.mapped()}}, amend, timing::answer_wait));
   }
-  answers.merge(admin.ask_replicas(waiting, Amend{.trust_disks = true}, timing::answer_wait));
+  answers.merge(admin.ask_replicas(waiting, Amend{.trust_disks = true, .clock = wall_now()},
+                                   timing::answer_wait));
   return answers;
 }
 
-Result<> trust(Admin& admin, const Waits& waits) {
+using Losses = std::map<GroupId, LostSpan>;
+
+// What the group has given up that it had not `before`. Several terms may each have added a span.
+std::optional<LostSpan> newly_lost(const GroupStatus& status, const GroupStatus& before) {
+  std::optional<LostSpan> lost;
+  for (const GivenUp& span : best_informed(status)->config->given_up) {
+    const auto had_it = [&](const auto& each) {
+      return is_verified(each.second) && std::ranges::count(each.second.config->given_up, span) > 0;
+    };
+    if (span.after >= span.through || span.through <= known_final(before) ||
+        std::ranges::any_of(before, had_it))
+      continue;
+    if (!lost) lost = {span.after, span.through};
+    lost = {std::min(lost->after, span.after), std::max(lost->through, span.through)};
+  }
+  return lost;
+}
+
+Result<Losses> trust(Admin& admin, const Waits& waits) {
   std::map<GroupId, Nodes> waiting = waits.helped;
+  Losses losses;
   for (int round = 0; round < rounds_max; ++round) {
     for (const auto& [id, status] : ask_for_trust(admin, waiting, waits)) {
       const auto verified = [](const auto& each) { return is_verified(each.second); };
-      if (std::ranges::count_if(status, verified) >= 2 && !has_open_split(status))
-        waiting.erase(id);
+      if (std::ranges::count_if(status, verified) < 2 || has_open_split(status)) continue;
+      waiting.erase(id);
+      if (const auto lost = newly_lost(status, waits.survey.status.at(id))) losses[id] = *lost;
     }
-    if (waiting.empty()) return {};
+    if (waiting.empty()) return losses;
     std::this_thread::sleep_for(ask_every);
   }
   return fail(
@@ -108,12 +159,12 @@ Result<> trust(Admin& admin, const Waits& waits) {
 }
 
 // The audit hears of it first, unless the directory itself has to be recovered.
-Result<> trust_and_note(Admin& admin, const Waits& waits) {
+Result<Losses> trust_and_note(Admin& admin, const Waits& waits) {
   const std::map<GroupId, Nodes>& waiting = waits.helped;
   NoteRecovery note;
   for (const auto& [id, nodes] : waiting) note.groups.push_back(id);
   const bool noted = !waiting.contains(directory_group) && admin.change(note);
-  Result<> trusted = trust(admin, waits);
+  Result<Losses> trusted = trust(admin, waits);
   if (const Result<> late = noted ? Result<>() : admin.change(note); !late) {
     fmt::print(stderr, "`audit` may not show this recovery: {}\n", late.error().message);
   }
@@ -159,6 +210,8 @@ Result<std::string> leave_lost_sites(Admin& admin) {
 Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   Json recovered = Json::array();
+  Json lost = Json::array();
+  Instant lost_through = beginning_of_time;
   std::string text;
   Waits waits = TRY(find_waits(*admin));
   if (!waits.all.empty()) {
@@ -170,17 +223,27 @@ Result<> run(const Options& options) {
   // While the directory itself waits, the other groups are unknown, so they take a second pass.
   for (int pass = 0; pass < 2 && !waits.helped.empty(); ++pass) {
     TRY(get_consent(options, waits));
-    TRY(trust_and_note(*admin, waits));
+    const Losses losses = TRY(trust_and_note(*admin, waits));
     for (const auto& [id, nodes] : waits.helped) {
       recovered.push_back(id == directory_group ? Json("directory") : Json(id));
       text += fmt::format("Recovered {} on {}.\n", describe_group(id), describe_nodes(nodes));
     }
+    for (const auto& [id, span] : losses) {
+      const std::string after = format_instant(span.after);
+      const std::string through = format_instant(span.through);
+      lost.push_back({{"group", id}, {"after", after}, {"through", through}});
+      text += fmt::format("In {}, the instants after {} and up to {} are lost.\n",
+                          describe_group(id), after, through);
+      lost_through = std::max(lost_through, span.through);
+    }
     waits = TRY(find_waits_after(*admin, waits));
   }
+  if (const Instant now = wall_now(); lost_through > now)
+    std::this_thread::sleep_for(std::min(lost_through - now, span_end_patience));
   if (options.trust_disks && !admin->stale()) text += TRY(keep_lost_ids(*admin));
   if (!recovered.empty() && !admin->stale()) text += TRY(leave_lost_sites(*admin));
   if (text.empty() && waits.all.empty()) text = "No group is waiting, so nothing was done.\n";
-  options.common.print({{"recovered", recovered}}, text);
+  options.common.print({{"recovered", recovered}, {"lost", lost}}, text);
   if (waits.all.empty()) return {};
   const Holdup& first = waits.all.front();
   return fail(first.kind == Holdup::Kind::lost ? ErrorCode::lost : ErrorCode::unavailable,
@@ -191,10 +254,10 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->common.add_to(app);
   // Brings back a group that cannot prove its disks to be up to date, a gain that has no figure.
-  // Off, since an old disk then loses saved records. Turn it on only if the missing replica cannot
-  // return, even empty. See journal/bugs/replica-returns-after-a-forced-recovery.md.
+  // Off, since it gives up a span of history. Turn it on only if the missing replica cannot return,
+  // even empty. See journal/what-a-forced-recovery-gives-up.md.
   app.add_flag("--trust-disks", options->trust_disks,
-               "Take undamaged disks to be up to date. Without it, only say what that risks");
+               "Go on with the disks that are left. Without it, only say what that may lose");
   app.add_flag("--yes", options->yes, "Do not ask first, even on a terminal");
   return [options] { return run(*options); };
 }

@@ -171,9 +171,15 @@ class Run {
     lone_stall_max_.reset();
     SiteLoss loss(cluster_);
     world_.run_for(world_.random().any_scale(1ms, 300ms));
-    if (!loss.force_a_recovery()) return;
-    demand_progress("after a forced recovery");
-    loss.bring_the_site_back();
+    // The checks of gateways' verdicts take a saved record to be saved for good.
+    const bool may_lose_records = dynamic_cast<BatchWriters*>(workload_.get()) != nullptr;
+    if (may_lose_records && world_.random().one_in(3)) {
+      loss.force_with_a_majority();
+    } else {
+      if (!loss.force_a_recovery(may_lose_records && !world_.random().one_in(3))) return;
+      demand_progress("after a forced recovery");
+      loss.bring_the_site_back();
+    }
     loss.heal();
     bear_witness(world_.now());
     demand_progress("after the site's return");

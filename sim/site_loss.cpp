@@ -41,13 +41,75 @@ void SiteLoss::await_roster(const Nodes& roster) {
   for (const NodeId node : roster) demand(cluster_.audit(node, GroupId{0}));
 }
 
-bool SiteLoss::force_a_recovery() {
+// As `recover` does, it asks each of the nodes until two are verified in a new branch.
+void SiteLoss::trust(const Nodes& nodes, const std::vector<Amend::Replace>& stand_ins) {
+  const Term branch = latest().recovery->term;
+  const auto has_recovered = [&](NodeId node) {
+    return cluster_.answering(node, GroupId{0}) &&
+           cluster_.status(node, GroupId{0})->config->recovery->term != branch;
+  };
+  for (const Instant deadline = world_.now() + 10s; std::ranges::count_if(nodes, has_recovered) < 2;
+       world_.run_for(20ms)) {
+    REQUIRE(world_.now() < deadline, "stuck: waited in vain for a forced term\n{}",
+            cluster_.survey());
+    Process& sender = cluster_.operator_process();
+    sender.post([&sender, nodes, stand_ins] {
+      const Amend amend{.trust_disks = true, .stand_ins = stand_ins, .clock = sender.now().wall};
+      for (const NodeId node : nodes) sender.send(peer_of(node), {GroupId{0}, amend});
+    });
+  }
+}
+
+void SiteLoss::choose_survivor() {
+  site_ = latest().roster;
+  std::swap(site_.back(), site_.at(world_.random().below(site_.size())));
+  for (const NodeId node : site_) images_[node].push_back(cluster_.node(node).drive().image());
+}
+
+// It may still hear the writers, and so hold batches that a term of the others cuts off.
+void SiteLoss::leave_survivor_behind() {
+  Process& survivor = cluster_.node(site_.back());
+  cluster_.checker(GroupId{0}).on_stale_survivor();
+  world_.note("{} is cut off", survivor.name());
+  std::vector<Fabric::BlockId> blocks{cluster_.fabric().block({.from = &survivor})};
+  const bool hears_some = world_.random().one_in(2);
+  for (Process* other : cluster_.processes()) {
+    if (!hears_some || other->node() || world_.random().one_in(3))
+      blocks.push_back(cluster_.fabric().block({.from = other, .to = &survivor}));
+  }
+  for (Process* client : cluster_.clients()) {
+    if (world_.random().one_in(4))
+      blocks.push_back(cluster_.fabric().block({.from = client, .to = &cluster_.node(site_[0])}));
+  }
+  world_.run_for(world_.random().any_scale(1ms, 800ms));
+  for (const NodeId node : {site_[0], site_[1]}) cut_power_of(cluster_.node(node));
+  for (const NodeId node : site_) cluster_.excuse_disk(node);
+  for (const Fabric::BlockId block : blocks) cluster_.fabric().lift(block);
+}
+
+void SiteLoss::force_with_a_majority() {
+  if (!world_.run_until([this] { return replicas_are_level(); }, 300ms)) return;
+  Random& random = world_.random();
+  choose_survivor();
+  leave_survivor_behind();
+  Process& second = cluster_.node(site_[1]);
+  if (!random.one_in(3))
+    second.drive().restore(random.one_in(2) ? Drive::Image() : images_.at(site_[1]).back());
+  if (random.one_in(3)) cut_power_of(cluster_.node(site_.back()));
+  world_.run_for(random.any_scale(1ms, 300ms));
+  second.start();
+  cluster_.node(site_.back()).start();
+  world_.run_for(random.any_scale(1ms, 1s));
+  trust({site_[1], site_.back()}, {});
+  world_.run_for(random.any_scale(1ms, 300ms));
+}
+
+bool SiteLoss::force_a_recovery(bool may_be_stale) {
   if (!world_.run_until([this] { return replicas_are_level(); }, 300ms)) return false;
   Random& random = world_.random();
-  site_ = latest().roster;
-  std::swap(site_.back(), site_.at(random.below(site_.size())));
+  choose_survivor();
+  if (may_be_stale) leave_survivor_behind();
   const NodeId survivor = site_.back();
-  images_[survivor].push_back(cluster_.node(survivor).drive().image());
   Nodes others;
   for (Process* node : cluster_.nodes()) {
     if (!contains(site_, *node->node())) others.push_back(*node->node());
@@ -61,9 +123,7 @@ bool SiteLoss::force_a_recovery() {
     cluster_.node(survivor).kill();
     cluster_.node(survivor).start();
   }
-  cluster_.amend(GroupId{0},
-                 {.trust_disks = true, .stand_ins = {{site_[0], others[0]}, {site_[1], others[1]}}},
-                 [others](const Config& config) { return contains(config.roster, others[0]); });
+  trust({survivor, others[0], others[1]}, {{site_[0], others[0]}, {site_[1], others[1]}});
   await_roster({others[0], others[1], survivor});
   if (random.one_in(2)) {
     cluster_.replace(GroupId{0}, survivor, others[2]);

@@ -90,9 +90,22 @@ void Analyst::read(Now now) {
   }
 }
 
+// I8. Whether a read that starts now must be refused.
+bool Analyst::is_lost(Instant from, Instant to) const {
+  const GroupChecker& first = cluster_.checkers().begin()->second;
+  return cluster_.checkers().size() == 1 && first.has_given_up(from, to) &&
+         std::ranges::all_of(cluster_.nodes(), [&](const Process* node) {
+           const auto status = cluster_.status(*node->node(), cluster_.checkers().begin()->first);
+           return !status || !status->config || status->frontier == beginning_of_time ||
+                  status->frontier >= first.latest().given_up.back().through;
+         });
+}
+
 void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& terms) {
+  const bool must_fail = is_lost(query.at, query.at);
   reader_.pictures().read(query, terms, [=, this](const auto& picture) {
     if (!picture) return check_refusal(query.at, query.at, terms, picture.error());
+    REQUIRE(!must_fail, "P3: a picture is given of {}, which is lost", show(query.at));
     accept(query.at, query.sensors, terms,
            [&truth = cluster_.truth(), query, groups = groups_in(terms), records = **picture] {
              require_same(records,
@@ -105,8 +118,10 @@ void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& te
 
 void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms) {
   const auto scan = reads::Scan::start(reader_.gatherer(), query, [terms] { return terms; });
+  const bool must_fail = is_lost(query.from, query.to);
   scan->collect([=, this](const Result<Records>& range) {
     if (!range) return check_refusal(query.from, query.to, terms, range.error());
+    REQUIRE(!must_fail, "P3: a range is given up to {}, across a lost span", show(query.to));
     accept(query.to, query.sensors, terms,
            [&truth = cluster_.truth(), query, groups = groups_in(terms), records = *range] {
              require_same(records,
@@ -132,6 +147,12 @@ void Analyst::accept(Instant at, const Selection& sensors, const reads::ReadTerm
                      std::function<void()> check) {
   --reading_;
   ++answers_;
+  // The answer may have been given just before a forced recovery gave its instant up.
+  check = [&checkers = cluster_.checkers(), at, check = std::move(check)] {
+    if (std::ranges::none_of(checkers,
+                             [at](const auto& each) { return each.second.has_given_up(at, at); }))
+      check();
+  };
   check();
   if (sensors) return cluster_.world().after(100ms, std::move(check));
   for (auto& [group, checker] : cluster_.checkers()) {
@@ -153,6 +174,10 @@ void Analyst::check_refusal(Instant from, Instant at, const reads::ReadTerms& te
   REQUIRE(error.code == ErrorCode::expired || !stall_max_ || !patient_.contains(terms.deadline),
           "stalled by one node: at {}, a read of {} is refused: {}", show(cluster_.world().now()),
           show(at), error.message);
+  const auto gave_up = [&](const auto& entry) { return entry.second.has_given_up(from, at); };
+  REQUIRE(error.message.find("gave up") == std::string::npos ||
+              std::ranges::any_of(cluster_.checkers(), gave_up),
+          "P3: {} is refused as lost, outside any span that was given up", show(at));
   const auto lets_go = [&](const auto& entry) { return entry.second.may_have_expired(from, at); };
   REQUIRE(error.code != ErrorCode::expired || std::ranges::any_of(cluster_.checkers(), lets_go),
           "P3: {} is refused as expired, within retention", show(at));

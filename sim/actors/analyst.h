@@ -23,6 +23,7 @@ class Analyst final : public Machine {
  private:
   void learn_rosters(reads::Placement& placement);
   void read(Now now);
+  bool is_lost(Instant from, Instant to) const;
   void read_picture(const PictureQuery& query, const reads::ReadTerms& terms);
   void read_range(const RangeQuery& query, const reads::ReadTerms& terms);
   std::set<GroupId> groups_in(const reads::ReadTerms& terms);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "world/describe.h"
 #include "world/world.h"
@@ -173,6 +174,10 @@ void GroupChecker::on_config(const Config& config) {
 void GroupChecker::on_committed(const Config& config) {
   if (config.term == Term() || !committed_.insert(config.term).second) return;
   on_config(config);
+  if (!config.shares_branch(latest_)) {
+    if (config.term < latest_.term) return;
+    on_new_branch(config);
+  }
   if (config.term > latest_.term) latest_ = config;
   auto& [settings, began] =
       settings_.try_emplace(config.settings.version, config.settings, config.bound).first->second;
@@ -192,6 +197,77 @@ void GroupChecker::on_committed(const Config& config) {
     }
     allow_acks(stream.id, stream.cut.count);
   }
+}
+
+// P3 across a forced recovery. The delivered batches become those of the new branch's cuts, and
+// every answer that this changes must be one that the config marks as lost. All other checks then
+// go on as before.
+void GroupChecker::on_new_branch(const Config& config) {
+  if (!can_lose_records_) return;
+  bool changes = false;
+  for (auto& [id, account] : accounts_) {
+    const Stream* stream = config.find(id);
+    const bool is_forgotten = stream == nullptr && account.end && account.delivered > 0 &&
+                              !account.is_clock &&
+                              account.sent[account.delivered - 1].seal < config.forgotten;
+    if (account.is_clock || is_forgotten || (stream != nullptr && stream->slot == clock_slot))
+      continue;
+    const std::uint64_t kept = stream != nullptr ? stream->cut.count : 0;
+    // A stream that stays open loses nothing, and what its cut adds is checked as ever.
+    if (stream != nullptr && !stream->closed && kept >= account.delivered && !account.end) continue;
+    Instant logged = beginning_of_time;
+    for (std::uint64_t count = 0; count < std::max(kept, account.delivered); ++count) {
+      const Batch& batch = account.sent.at(count);
+      logged = std::max({logged, batch.seal, batch.greatest});
+      if (count >= std::min(kept, account.delivered))
+        require_marked(batch, logged, count < account.delivered, config);
+    }
+    account.end.reset();
+    account.assured = std::min(account.assured, kept);
+    changes |= std::exchange(account.delivered, kept) != kept;
+  }
+  if (!changes) return;
+  RARE_PATH("sim: a forced recovery changes the delivered batches");
+  truth_.clear();
+  for (auto& [id, account] : accounts_) {
+    account.reach = beginning_of_time;
+    for (std::uint64_t count = 0; count < account.delivered && !account.is_clock; ++count) {
+      const Batch& batch = account.sent[count];
+      BatchContent content;
+      REQUIRE(decode_batch(batch, content), "a batch that does not decode is delivered");
+      account.reach = std::max({account.reach, batch.seal, batch.greatest});
+      truth_.add(group_, id, account.reach, content);
+    }
+  }
+}
+
+void GroupChecker::require_marked(const Batch& batch, Instant logged, bool was_delivered,
+                                  const Config& config) const {
+  BatchContent content;
+  REQUIRE(decode_batch(batch, content), "a batch that does not decode is cut");
+  // A record is in every answer from its stamp on, and a saved one is lost even if none was given.
+  const auto is_marked = [&](Instant first, Instant last_given, auto start_of) {
+    if (!was_delivered && first > last_given) return true;
+    return std::ranges::any_of(config.given_up, [&](const GivenUp& span) {
+      return span.*start_of < first && std::max(first, last_given) <= span.through;
+    });
+  };
+  for (const Instant stamp : content.saved.stamp) {
+    REQUIRE(is_marked(stamp, stable_, &GivenUp::after),
+            "P3: a forced recovery changes the answers from {} on, though {} was stable, and does "
+            "not mark them: {}",
+            show(stamp), show(stable_), show(config));
+  }
+  REQUIRE(
+      content.rejected.empty() || is_marked(logged, late_stable_ - 1ns, &GivenUp::revisions_after),
+      "P3: a forced recovery changes the revisions from {} on, and does not mark them: {}",
+      show(logged), show(config));
+}
+
+bool GroupChecker::has_given_up(Instant from, Instant to) const {
+  return std::ranges::any_of(latest_.given_up, [&](const GivenUp& span) {
+    return span.after < to && (from < span.through || to <= span.through);
+  });
 }
 
 void GroupChecker::deliver(StreamId stream, std::uint64_t count) {

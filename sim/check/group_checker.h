@@ -24,6 +24,9 @@ class GroupChecker {
   void on_acked(StreamId stream, std::uint64_t number);
   void on_time(Instant now);  // The true one.
   void on_short_of_room() { short_of_room_ = true; }
+  // Otherwise a forced recovery must keep every delivered batch. The cluster has only this group,
+  // and no gateway.
+  void on_stale_survivor() { can_lose_records_ = true; }
   void on_turn_of(NodeId node, const Standing& replica);
 
   // A replica whose disk was left alone must come back with all that it ever said it held.
@@ -43,6 +46,9 @@ class GroupChecker {
 
   // Whether the operator's settings, while they lasted, let some of this span go.
   bool may_have_expired(Instant from, Instant to) const;
+
+  // Whether a forced recovery has marked some instant in (from, to], or `to` itself, as lost.
+  bool has_given_up(Instant from, Instant to) const;
 
  private:
   struct Account {
@@ -72,6 +78,9 @@ class GroupChecker {
   void on_report(NodeId node, const Report& report);
   void on_config(const Config& config);
   void on_committed(const Config& config);
+  void on_new_branch(const Config& config);
+  void require_marked(const Batch& batch, Instant logged, bool was_delivered,
+                      const Config& config) const;
   void deliver(StreamId stream, std::uint64_t count);
 
   GroupId group_;
@@ -92,6 +101,7 @@ class GroupChecker {
   std::map<std::uint64_t, std::pair<Settings, Instant>> settings_;
   std::map<Bytes, Settings> asked_for_;  // Committed or not.
   bool short_of_room_ = false;
+  bool can_lose_records_ = false;
   Instant now_ = beginning_of_time;
   std::map<Instant, Instant> stable_since_;  // By each value of `stable_`, when it was reached.
   std::uint64_t acks_ = 0;

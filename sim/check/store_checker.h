@@ -43,7 +43,8 @@ class StoreChecker {
 
   World& world_;
   const Truth& truth_;
-  std::map<std::pair<GroupId, std::uint64_t>, DigestSum> digests_;  // By number of records.
+  // By the number of forced recoveries before the instant, and the number of records.
+  std::map<std::tuple<GroupId, std::size_t, std::uint64_t>, DigestSum> digests_;
 };
 
 }  // namespace freezeframe::sim

@@ -21,6 +21,9 @@ class Truth {
   // Fails if a key is saved twice. `logged` is the logging stamp of the rejected records.
   void add(GroupId group, StreamId stream, Instant logged, const BatchContent& delivered);
 
+  // Forgets every record, so that those which a forced recovery has kept can be added again.
+  void clear() { *this = {}; }
+
   // K2. Saved records that a majority has reported, and that no term may cut off any more.
   std::map<Key, Stamp> assured;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/clock_report.h"
+#include "admin/losses_foreseen.h"
 #include "base/fail.h"
 #include "group/timing.h"
 #include "text/time_text.h"
@@ -62,6 +63,8 @@ std::string other_way_out(const Group& group, const GroupStatus& status) {
   if (trusting_disks_would_help(group, status))
     return ", or run `freezeframe recover --trust-disks`" + why_untrusted(group, status);
   if (replicas_where(group, status, is_intact).empty()) return {};
+  if (is_open_archive(group, status))
+    return ", or drop the archive and load it again: it is not finished, so it cannot be forced";
   return ", or if they are gone for good, run `freezeframe recover --trust-disks`";
 }
 
@@ -83,23 +86,23 @@ GroupStatus::const_iterator find_canvasser(const GroupStatus& status) {
   return found != status.end() && found->second.uncanvassed ? found : status.end();
 }
 
-Holdup held_by_canvass(const Group& group, NodeId canvasser, const ReplicaStatus& replica) {
+Holdup held_by_canvass(const Group& group, NodeId canvasser, const ReplicaStatus& replica,
+                       bool can_trust) {
   const Nodes& silent = *replica.uncanvassed;
   const std::string reason =
       silent.empty() ? "another node has begun a forced recovery of the group. Start every node"
                      : fmt::format(
                            "a forced recovery may have moved the group to {}, which do not answer. "
-                           "Bring them back",
+                           "Bring them back, or `freezeframe strike` those that are gone for good "
+                           "and were never recovered onto",
                            describe_nodes(silent));
   return {.group = group.id,
           .kind = Kind::replica,
           .nodes = silent.empty() ? Nodes{canvasser} : silent,
           .why = fmt::format(
-              "{} waits, because node {} {}, and {}, or if the group "
-              "has not gone on elsewhere, run `freezeframe recover --trust-disks`",
-              describe_group(group.id), raw(canvasser),
+              "{} waits, because node {} {}, and {}{}", describe_group(group.id), raw(canvasser),
               replica.intact ? "cannot show that its disk is not an old one" : "has lost its disk",
-              reason)};
+              reason, can_trust ? ". Failing that, run `freezeframe recover --trust-disks`" : "")};
 }
 
 // Enough are verified, but no two of them hear each other.
@@ -152,7 +155,7 @@ Holdup without_majority(const Survey& survey, const Group& group, const GroupSta
   });
   if (const auto canvasser = find_canvasser(status);
       canvasser != status.end() && spoiled.size() < majority)
-    return held_by_canvass(group, canvasser->first, canvasser->second);
+    return held_by_canvass(group, canvasser->first, canvasser->second, can_trust);
   if (group.state == Group::State::forming || spoiled.size() < majority ||
       !is_roster_known(survey, group, status)) {
     const Nodes late = replicas_where(group, status, is_unverified);
@@ -387,7 +390,7 @@ bool waits_on_a_split(const Group& group, const GroupStatus& status) {
 
 bool trusting_disks_would_help(const Group& group, const GroupStatus& status) {
   if (waits_on_a_split(group, status)) return true;
-  if (is_cut_apart(group, status)) return false;
+  if (is_cut_apart(group, status) || is_open_archive(group, status)) return false;
   const std::size_t out = replicas_where(group, status, is_out).size();
   const std::size_t intact = replicas_where(group, status, is_intact).size();
   const bool recovers_by_itself =

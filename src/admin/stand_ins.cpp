@@ -1,5 +1,6 @@
 #include "admin/stand_ins.h"
 
+#include "admin/losses_foreseen.h"
 #include "admin/spread_report.h"
 #include "directory/placement.h"
 #include "directory/spreading.h"
@@ -15,7 +16,7 @@ std::map<GroupId, StandIns> choose_stand_ins(const Survey& survey) {
       return each.second.intact && each.second.config &&
              contains(each.second.config->roster, each.first);
     });
-    if (survivor == status.end()) continue;
+    if (survivor == status.end() || is_open_archive(group, status)) continue;
     const auto is_running = [&](NodeId node) {
       return survey.nodes.contains(node) && survey.nodes.at(node).running;
     };
@@ -25,7 +26,7 @@ std::map<GroupId, StandIns> choose_stand_ins(const Survey& survey) {
 
     std::set<NodeId> candidates = directory::nodes_of(catalog);
     std::erase_if(candidates, [&](NodeId node) {
-      return !is_running(node) || !survey.nodes.at(node).facts ||
+      return !is_running(node) || survey.nodes.at(node).struck || !survey.nodes.at(node).facts ||
              !directory::has_room_for(survivor->second.stored_bytes, *survey.nodes.at(node).facts);
     });
     Nodes others{survivor->first};

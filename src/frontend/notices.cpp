@@ -6,6 +6,7 @@
 #include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/lost_notice.h"
 #include "frontend/pairing_notice.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
@@ -52,6 +53,8 @@ std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const R
   std::vector<Notice> notices;
   const GapNotice gaps = find_gap_notice(reader, picture, options);
   add(notices, "gaps", gaps.text(), gaps.sensors);
+  const LostNotice lost = find_lost_notice(reader, picture, options);
+  add(notices, "lost", lost.text(), lost.sensors);
   add_common(notices, reader, {&picture.at, 1}, options, {}, caller);
   return notices;
 }

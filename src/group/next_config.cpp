@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "group/given_up.h"
 #include "group/split_streams.h"
 
 namespace freezeframe::protocol {
@@ -160,6 +161,13 @@ bool is_finished_for_good(const Config& base, const Reports& reports) {
   return base.finished() && base.is_majority(holders);
 }
 
+// I8. A majority of the roster reports, and knows that the group has not moved elsewhere.
+bool roster_stands(const Config& base, const Reports& reports) {
+  Nodes reporters;
+  for (const auto& [node, report] : reports) reporters.push_back(node);
+  return base.is_majority(reporters) && !is_superseded(base, reports);
+}
+
 // I4. The abandoned branch has given out stream ids that no reporter knows of. And a reporter that
 // was catching up may have copied a base from it, which all must then have.
 void begin_branch(Config& config, Term term, const Reports& reports) {
@@ -255,9 +263,15 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports
     return {};
   }
   raise_bound(config);
-  if (in_doubt ||
-      (!are_enough(*highest, reports, voters, false) && !is_finished_for_good(*highest, reports))) {
+  const bool lacks_quorum =
+      !are_enough(*highest, reports, voters, false) && !is_finished_for_good(*highest, reports);
+  if (in_doubt || lacks_quorum) {
     begin_branch(config, wedge.term, reports);
+    raise_level(config, circumstances, true);
+    const Force force{.lacks_quorum = lacks_quorum,
+                      .roster_stands = !in_doubt && roster_stands(*highest, reports),
+                      .is_directory = circumstances.is_directory};
+    if (!give_up_the_unknown(config, reports, requests.last_trust(), force)) return {};
   }
   forget_old_streams(config, reports);
   circumstances.silent_for = [&](StreamId stream) {

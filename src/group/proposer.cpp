@@ -238,6 +238,7 @@ Duration Proposer::vouchable_silence(StreamId stream, Now now) const {
 Circumstances Proposer::circumstances(Now now) const {
   Circumstances known{state_.self, peers_.present(now),
                       [this](StreamId stream) { return silence_.of(stream); }};
+  known.is_directory = state_.group == directory_group;
   known.sensors_listed = state_.listing.last().sensors;
   if (state_.committed && std::ranges::all_of(state_.committed->next_roster, [&](NodeId node) {
         const Config& config = *state_.committed;

@@ -14,10 +14,9 @@ namespace freezeframe::protocol {
 
 Replica::Replica(NodeId self, GroupId group, Network& network, Store& store, std::uint64_t seed,
                  RowKey row_key, const std::string& site, const KnownNodes& cluster, Now now)
-    : state_{self, group, Incarnation{seed | 1}, network, store, row_key, site},
+    : state_{self, group, Incarnation{seed | 1}, network, store, row_key, site, now.steady},
       proposer_(state_, peers_, silence_, seed),
       canvass_(state_, peers_, cluster),
-      started_at_(now.steady),
       last_turn_(now.steady),
       next_turn_(now.steady) {}
 
@@ -491,10 +490,11 @@ ReplicaStatus Replica::status(Now now) const {
   }
   status.keeping = state_.store.keeping();
   status.intact = state_.intact();
+  status.final_through = state_.store.final_through();
   status.know_wide_rows = peers_.know_wide_rows();
   status.know_given_way = peers_.know_given_way();
   status.know_tolerances = peers_.know_tolerances();
-  status.uptime = now.steady - started_at_;
+  status.uptime = now.steady - state_.started_at;
   status.life = state_.vote.origin.life;
   status.branch = state_.vote.origin.branch;
   const Listed& listed = state_.listing.last();
@@ -524,7 +524,7 @@ ReplicaStatus::Role Replica::role() const {
 
 void Replica::describe_wait(ReplicaStatus& status, Now now) const {
   for (const NodeId node : state_.latest()->replicas()) {
-    const Uptime heard_at = std::max(peers_.heard_at(node), started_at_);
+    const Uptime heard_at = std::max(peers_.heard_at(node), state_.started_at);
     if (node != state_.self && now.steady >= heard_at + timing::unheard_after)
       status.unheard.push_back(node);
   }

@@ -139,7 +139,7 @@ class Replica final : public Standing {
   PeerTable peers_{state_, silence_, clock_};
   Proposer proposer_;
   Canvass canvass_;
-  Terms terms_{state_, peers_, silence_, proposer_, canvass_};
+  Terms terms_{state_, peers_, silence_, proposer_, canvass_, clock_};
   Lives lives_{state_, terms_};
   DiskVouching vouching_{state_};
   Resumption resumption_{state_.store.blank()};
@@ -160,7 +160,6 @@ class Replica final : public Standing {
   Term graces_of_;
   Duration least_grace_ = Duration::max();  // Of the writers that hold the frontier.
   Uptime survey_at_ = long_ago;
-  Uptime started_at_;
   Uptime last_turn_;
   Uptime next_turn_;
 };

@@ -73,19 +73,6 @@ bool allow_side_streams(Config& config) {
   return true;
 }
 
-// U1. A replica that misses a forced first term has no data yet, so the group need not wait for it.
-bool raise_level(Config& config, const Circumstances& circumstances) {
-  const auto is_upgraded = [&](NodeId node) {
-    const Voters& present = circumstances.present;
-    return contains(circumstances.upgraded, node) ||
-           (config.term == Term{} && std::ranges::count(present, node, &Voter::node) == 0);
-  };
-  if (config.level >= own_level || !std::ranges::all_of(config.replicas(), is_upgraded))
-    return false;
-  config.level = own_level;
-  return true;
-}
-
 void note_claims(Config& config, Stream& stream, const Open& open, Instant started) {
   if (open.run == 0 && !open.after_silence) note_found_absent(config, stream);
   end_absences(config, stream, started);
@@ -222,6 +209,22 @@ bool has_sane_durations(const Settings& settings) {
          (!settings.rollup || (*settings.rollup > 0ns && *settings.rollup <= 24h));
 }
 
+void close_abandoned(Config& config, Stream& stream) {
+  begin_absence(config, stream, stream.claims);
+  close(stream);
+}
+
+bool raise_level(Config& config, const Circumstances& circumstances, bool forced) {
+  const auto is_upgraded = [&](NodeId node) {
+    return contains(circumstances.upgraded, node) ||
+           (forced && std::ranges::count(circumstances.present, node, &Voter::node) == 0);
+  };
+  if (config.level >= own_level || !std::ranges::all_of(config.replicas(), is_upgraded))
+    return false;
+  config.level = own_level;
+  return true;
+}
+
 void Requests::add(Open open, Now now) {
   if (open.slot == clock_slot || open.nonce == Nonce{}) return;
   if (open.owner.size() > owner_size_max) open.owner.resize(owner_size_max);
@@ -243,7 +246,7 @@ void Requests::add(const Finish& finish, Now now) {
 void Requests::add(const Amend& amend, Now now) {
   if (amend.trust_disks) {
     trust_until_ = now.steady + timing::trust_lifetime;
-    stand_ins_ = amend.stand_ins;
+    trust_ = amend;
   }
   if (amends_.size() == amends_max) amends_.erase(amends_.begin());
   amends_.push_back({amend, now.steady + timing::request_lifetime});
@@ -252,11 +255,11 @@ void Requests::add(const Amend& amend, Now now) {
 Config Requests::with_stand_ins(Config config, const Voters& present) const {
   Nodes up;
   for (const Voter& voter : present) up.push_back(voter.node);
-  if (stand_ins_.empty() || config.is_majority(up)) return config;
+  if (trust_.stand_ins.empty() || config.is_majority(up)) return config;
   config.next_roster.clear();
   config.joint = false;
-  config.replacements += stand_ins_.size();
-  for (const Amend::Replace& each : stand_ins_) {
+  config.replacements += trust_.stand_ins.size();
+  for (const Amend::Replace& each : trust_.stand_ins) {
     if (!contains(up, each.leaving) && !contains(config.roster, each.joining))
       std::ranges::replace(config.roster, each.leaving, each.joining);
   }
@@ -281,7 +284,7 @@ void Requests::expire(Now now) {
 
 bool Requests::apply(Config& config, const Circumstances& circumstances) const {
   bool changed = allow_side_streams(config);
-  changed |= raise_level(config, circumstances);
+  changed |= raise_level(config, circumstances, false);
   changed |= close_streams(config, circumstances);
   // Of a pair, the one that has been hearing its sensors for longer has the first turn. Otherwise
   // the one that asked last has, since the other may be its dead forerunner.

@@ -19,10 +19,17 @@ struct Circumstances {
   std::optional<Term> accepted_by_next_roster;
   Nodes upgraded;  // They have `own_level`, by the Hellos of the incarnations that the term names.
   std::uint64_t sensors_listed = 0;
+  bool is_directory = false;
 };
 
 // Each is added to instants or taken from them, which must not overflow.
 bool has_sane_durations(const Settings& settings);
+
+// Ends the stream at its cut, as if its writer had died.
+void close_abandoned(Config& config, Stream& stream);
+
+// U1. Returns whether it rose. A forced term does not wait for the replicas that it goes without.
+bool raise_level(Config& config, const Circumstances& circumstances, bool forced);
 
 // A request is kept only while its sender repeats it, so nothing here needs to be durable.
 class Requests {
@@ -43,6 +50,7 @@ class Requests {
   Duration patience_with(const Stream& stream) const;
 
   bool trusts_disks(Now now) const { return now.steady < trust_until_; }
+  const Amend& last_trust() const { return trust_; }
 
   // I5. For use while disks are trusted: the config with the operator's stand-ins in the places of
   // replicas that are not `present`. It is unchanged if those that are make a majority.
@@ -67,7 +75,7 @@ class Requests {
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;
   std::vector<Pending<Amend>> amends_;
   Uptime trust_until_ = long_ago;
-  std::vector<Amend::Replace> stand_ins_;
+  Amend trust_;
 };
 
 }  // namespace freezeframe::protocol

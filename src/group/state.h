@@ -36,6 +36,7 @@ struct ReplicaState {
   Store& store;
   RowKey row_key;
   const std::string& site;  // Of its node. It may be empty.
+  Uptime started_at;
 
   Vote vote;
   bool vote_synced = true;

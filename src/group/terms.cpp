@@ -16,8 +16,13 @@ constexpr std::size_t sums_of_a_split_max = 16384;
 }  // namespace
 
 Terms::Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer,
-             const Canvass& canvass)
-    : state_(state), peers_(peers), silence_(silence), proposer_(proposer), canvass_(canvass) {
+             const Canvass& canvass, const GroupClock& clock)
+    : state_(state),
+      peers_(peers),
+      silence_(silence),
+      proposer_(proposer),
+      canvass_(canvass),
+      clock_(clock) {
   // A vote that cannot be read is an empty disk, which has promised nothing (S2).
   state_.vote = deserialize<Vote>(state_.store.vote()).value_or(Vote{});
   const Life unknown = state_.vote.accepted ? from_before_lives : no_config_yet;
@@ -57,6 +62,10 @@ void Terms::report(Now now) {
   report.retired_in = state_.retired_in;
   report.branch = state_.vote.origin.branch;
   report.settled = state_.store.settled();
+  report.final_through = state_.store.final_through();
+  report.revisions_final_before = state_.store.late_settled();
+  report.clock = std::max(clock_.steadied(now).wall, clock_.kept(now));
+  report.uptime = now.steady - state_.started_at;
   canvass_.tell(report);
   report_was_early_ = report.canvassing;
   if (report.accepted) {

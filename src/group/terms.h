@@ -2,6 +2,7 @@
 #pragma once
 
 #include "group/canvass.h"
+#include "group/group_clock.h"
 #include "group/proposer.h"
 
 namespace freezeframe::protocol {
@@ -10,7 +11,7 @@ class Terms {
  public:
   // Loads the vote from the store.
   Terms(ReplicaState& state, PeerTable& peers, const Silence& silence, Proposer& proposer,
-        const Canvass& canvass);
+        const Canvass& canvass, const GroupClock& clock);
 
   void on_create(const Config& config);
   void on_wedge(const Wedge& wedge, Now now);
@@ -46,6 +47,7 @@ class Terms {
   const Silence& silence_;
   Proposer& proposer_;
   const Canvass& canvass_;
+  const GroupClock& clock_;
   Bytes vote_bytes_;
   bool report_owed_ = false;
   bool report_was_early_ = false;  // I6. It is sent again once the canvass is complete.

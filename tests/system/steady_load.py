@@ -19,9 +19,10 @@ class SteadyLoad:
     failed or showed anything but the latest saved record of each sensor.
     """
 
-    def __init__(self, cluster: Program, others: Container[str] = ()) -> None:
+    def __init__(self, cluster: Program, others: Container[str] = (), since: str = "@0") -> None:
         self._cluster = cluster
         self._others = others  # Sensors that the test writes itself.
+        self._since = since  # The end of any lost span.
         self._stopping = threading.Event()
         self._writer = cluster.spawn("write")
         self._sent = 0
@@ -81,7 +82,7 @@ class SteadyLoad:
         assert [answer["status"] for answer in self._answers] == ["saved"] * self._sent
         saved = {n: answer["stamp"] for n, answer in enumerate(self._answers)}
         for replica in range(3):
-            lines = self._cluster.run("range", "@0", max(saved.values()), "--format", "json",
+            lines = self._cluster.run("range", self._since, max(saved.values()), "--json",
                                       "--replica", replica, "--wait", "60s").stdout.splitlines()
             ours = self._ours(map(json.loads, lines))
             stored = sorted((int(r["values"]["n"]), r["stamp"]) for r in ours)

@@ -5,8 +5,7 @@ import time
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
-from nodes import healthy, kill_nodes, paused, settle, start_nodes, status
+from nodes import healthy, kill_nodes, paused, settle, start_nodes, state_of, status
 from usage import MakeCluster, digest, digests, record, save, verdict
 
 
@@ -66,7 +65,6 @@ def test_an_old_disk_does_not_revive_it(make_cluster: MakeCluster, reboots: bool
     eventually(lambda: digests(cluster, stamp) == [answer] * 3)
 
 
-@known_bug("the roster that was given up answers again", fails_at="assert digest(")
 def test_stand_ins_that_it_knew_as_drained_do_not_revive_it(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=2)
     cluster("drain", 3, 4)
@@ -96,13 +94,14 @@ def test_the_directory_fences_a_replica_whose_peers_are_gone(make_cluster: MakeC
     eventually(lambda: is_set_aside(cluster, 0), 30)
 
 
-def cut_power_and_lose_a_disk(cluster: Cluster, *staying_down: int) -> None:
+def cut_power_and_lose_a_disk(cluster: Cluster, *staying_down: int,
+                              dead: tuple[int, ...] = ()) -> None:
     """One of each group."""
-    for node in cluster.nodes:
+    for node in set(cluster.nodes) - set(dead):
         cluster.reset(node)
     for group in range(cluster.groups):
         cluster.wipe(3 * group + 1)
-    start_nodes(cluster, *(set(cluster.nodes) - set(staying_down)))
+    start_nodes(cluster, *(set(cluster.nodes) - {*staying_down, *dead}))
 
 
 def test_a_power_cut_with_a_dead_disk_needs_no_operator(make_cluster: MakeCluster) -> None:
@@ -110,10 +109,12 @@ def test_a_power_cut_with_a_dead_disk_needs_no_operator(make_cluster: MakeCluste
     stamp = save(cluster, "meter")
     answer = digest(cluster, stamp)
     cluster("drain", 8, 9)
-    files = [cluster.data_dir(node) / "nodes" / "drained" for node in cluster.nodes]
-    eventually(lambda: all(file.exists() for file in files))
+    kill_nodes(cluster, 8, 9)
+    eventually(lambda: "would wait for nodes 8 and 9" in cluster("status").stdout)
+    cluster("strike", 8, 9)
+    assert "would wait" not in cluster("status").stdout
 
-    cut_power_and_lose_a_disk(cluster, 7, 8, 9)
+    cut_power_and_lose_a_disk(cluster, 7, dead=(8, 9))
     settle(cluster, *range(6))
     assert digest(cluster, stamp) == answer
 
@@ -156,6 +157,9 @@ def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeClu
     cluster = make_cluster(groups=1, spares=2)
     stamp = save(cluster, "meter")
     answer = digest(cluster, stamp)
+    last = save(cluster, "meter")  # Each replica notes its frontier as the stream ends.
+    last_answer = digest(cluster, last)
+    cluster("verify", "now")
 
     cut_power_and_lose_a_disk(cluster, 3, 4)
     eventually(lambda: "may have moved the group to nodes 3 and 4"
@@ -164,21 +168,36 @@ def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeClu
     eventually(lambda: cluster("recover", "--trust-disks", "--yes", expect=None)
                and verdict(cluster, record("meter"), "--wait", "2s") == "saved")
     assert digest(cluster, stamp) == answer
+    assert digest(cluster, last) in (last_answer, "exit 4")
 
 
-def test_a_spare_that_missed_a_drain_needs_no_operator(make_cluster: MakeCluster) -> None:
+def test_it_goes_on_and_loses_nothing_once_drained_nodes_are_struck(
+        make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=4)
-    stamp = save(cluster, "meter")
-    answer = digest(cluster, stamp)
-    files = [cluster.data_dir(node) / "nodes" / "drained" for node in range(4)]
-    cluster("drain", 4)
-    eventually(lambda: all(file.exists() for file in files))
-    cluster.kill(3)
-    cluster("drain", 5, 6)
-    eventually(lambda: all(file.read_bytes() != files[3].read_bytes() for file in files[:3]))
+    answer = digest(cluster, save(cluster, "meter"))
+    cluster("drain", 4, 5, 6)
+    eventually(lambda: all((cluster.data_dir(node) / "nodes/drained").exists()
+                           for node in range(4)))
 
-    for node in 0, 1, 2, 4, 5, 6:
-        cluster.reset(node)
-    cluster.wipe(1)
-    start_nodes(cluster, 0, 1, 2, 3)
+    cut_power_and_lose_a_disk(cluster, 4, 5, 6)
+    eventually(lambda: "nodes 4, 5 and 6, which do not answer"
+               in cluster("status", expect=None).stdout, 30)
+    cluster("strike", 5, 6)
     assert digest(cluster, "now") == answer
+    assert cluster.json("dataset", "list", "--json")["datasets"][0]["lost"] == []
+
+
+def test_only_a_dead_node_with_no_replica_is_struck(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=1)
+    cluster("replace", "--after", "never")
+    assert "is running" in cluster("strike", 3, expect=8).stderr
+    kill_nodes(cluster, 2, 3)
+    assert "still has a replica" in cluster("strike", 2, 3, expect=8).stderr
+    assert "lists no node 9" in cluster("strike", 9, expect=None).stderr
+    assert "struck" not in (cluster.dir / "cluster.toml").read_text()
+
+    cluster("strike", 3)
+    assert "is struck" in cluster("node", "--id", 3, "--dir", cluster.data_dir(3), expect=8).stderr
+    cluster("strike", "--undo", 3)
+    start_nodes(cluster, 3)
+    eventually(lambda: state_of(cluster, 3) == "drained")

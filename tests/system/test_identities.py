@@ -3,16 +3,27 @@
 import shutil
 import time
 from pathlib import Path
+from typing import Any
 
 import pytest
 from harness import Cluster, eventually
 from nodes import dead, healthy, kill_nodes, settle, start_again_with_nothing, start_nodes
-from usage import (MakeCluster, Script, agreed_digests, digests, group_of, now, place, record, rows,
-                   save, verdict)
+from usage import (MakeCluster, Script, agreed_digests, digest, digests, group_of, nanos, now,
+                   place, record, rows, save, verdict)
 
 
 def warnings(cluster: Cluster) -> str:
     return str(cluster("status", expect=None).stdout)
+
+
+def kept_rows(cluster: Cluster, end: str, *args: object) -> list[Any]:
+    """All the records up to `end`, but for those of the spans that forced recoveries have lost."""
+    def read() -> list[Any]:
+        lost = cluster.json("dataset", "list", "--json")["datasets"][0]["lost"]
+        edges = ["@0", *(span[edge] for span in lost for edge in ("after", "through")), end]
+        return [row for span in zip(edges[::2], edges[1::2]) if nanos(span[0]) < nanos(span[1])
+                for row in rows(cluster, "range", *span, *args)]
+    return list(eventually(read))  # The catalogue lists a span soon after the group has it.
 
 
 @pytest.mark.parametrize("origin", ["before-starting-again", "another-cluster"])
@@ -116,14 +127,16 @@ def test_a_node_that_returns_after_a_forced_recovery_changes_no_answer(
     trio("recover", "--trust-disks", "--yes")
     for value in range(100, 100 + writes):
         save(trio, "b", value)
-    read = "range", "@0", now(), "--replica"
-    expected = rows(trio, *read, 1)
+    end = now()
+    expected = kept_rows(trio, end, "--replica", 1)
+    answer = digest(trio, end, "--replica", 1)  # It covers the records of the lost span too.
 
     start_nodes(trio, 0)
 
     eventually(lambda: "`group-0.former-1`" in warnings(trio) or "1 more" in warnings(trio))
     settle(trio)
-    assert [rows(trio, *read, replica) for replica in range(3)] == [expected] * 3
+    assert [kept_rows(trio, end, "--replica", replica) for replica in range(3)] == [expected] * 3
+    assert agreed_digests(trio, end)[0] == answer
 
 
 def test_a_running_writer_and_a_paused_replica_outlast_a_forced_recovery(cluster: Cluster) -> None:
@@ -141,14 +154,16 @@ def test_a_running_writer_and_a_paused_replica_outlast_a_forced_recovery(cluster
         start_nodes(cluster, 4, 5)
         eventually(lambda: "Recovered" in cluster(
             "recover", "--trust-disks", "--yes", expect=None).stdout)
-        read = "range", "@0", script.save("relay", 4), "--replica"
-        expected = rows(cluster, *read, 1)
+        end = script.save("relay", 4)
+        expected = kept_rows(cluster, end, "--replica", 1)
+        answer = digest(cluster, end, "--replica", 1)
         assert expected[-1]["values"]["v"] == 4
 
     eventually(lambda: "was set aside" in warnings(cluster))
     script.save("relay", 5)
     settle(cluster)
-    assert [rows(cluster, *read, replica) for replica in range(3)] == [expected] * 3
+    assert [kept_rows(cluster, end, "--replica", replica) for replica in range(3)] == [expected] * 3
+    assert agreed_digests(cluster, end)[0] == answer
 
 
 def test_a_sensor_that_the_directory_lost_passes_its_records_to_no_other(cluster: Cluster) -> None:
@@ -164,9 +179,9 @@ def test_a_sensor_that_the_directory_lost_passes_its_records_to_no_other(cluster
         "recover", "--trust-disks", "--yes", expect=None).stdout)
     cluster("recover", "--trust-disks", "--yes")
 
-    read = "range", "@0", save(cluster, "newcomer", 7)
-    assert [row["values"] for row in rows(cluster, *read, "--sensors", "newcomer")] == [{"v": 7}]
-    [lost] = rows(cluster, *read, "--sensors", "lost-1")
+    end = save(cluster, "newcomer", 7)
+    assert [row["values"] for row in kept_rows(cluster, end, "--sensors", "newcomer")] == [{"v": 7}]
+    [lost] = rows(cluster, "range", "@0", end, "--sensors", "lost-1")
     assert (lost["stamp"], lost["values"]) == (stamp, {"c1": 5})
 
 

@@ -168,15 +168,24 @@ def restart_without(cluster: Cluster, *absent: int) -> None:
         cluster.spawn("node", "--id", node, "--dir", cluster.data_dir(node))
 
 
+def note_the_frontier(cluster: Cluster) -> None:
+    """Each replica writes down what is final along with its next batch, and a forced recovery gives
+    up only what came after that."""
+    for sensor in ("a", "b"):
+        cluster.run("write", input=json.dumps({"sensor": sensor, "values": {"x": 2}}))
+    cluster.run("verify", "now")
+
+
 def test_recover_says_what_it_risks_and_acts_only_when_told(cluster: Cluster) -> None:
     stamp, before = save_in_each_group(cluster)
+    note_the_frontier(cluster)
     assert "nothing was done" in cluster.run("recover", "--trust-disks").stdout
     restart_without(cluster, 1, 4)
     assert "--trust-disks" in held_by(cluster, group="directory", nodes=[1])["why"]
-    assert "may be lost" in cluster.run("recover", expect=8).stderr
+    assert "may lose" in cluster.run("recover", expect=8).stderr
     held_by(cluster, nodes=[1])
     done = cluster.run("recover", "--trust-disks", "--json")
-    assert "may be lost" in done.stderr
+    assert "Recovering group 1 of 'live' may lose every instant after" in done.stderr
     assert json.loads(done.stdout)["recovered"] == ["directory", 0, 1]
     audited = cluster.json("audit", "--json")["changes"]
     assert {each["subject"] for each in audited if each["what"] == "recovery"} == {
@@ -188,6 +197,7 @@ def test_recover_says_what_it_risks_and_acts_only_when_told(cluster: Cluster) ->
 def test_one_disk_is_enough_if_the_operator_trusts_it(cluster: Cluster) -> None:
     stamp, before = save_in_each_group(cluster)
     assert raw_picture(cluster, stamp, "--replica", 0) == before
+    note_the_frontier(cluster)
     cluster.down()
     cluster.wipe(4)
     cluster.wipe(5)

@@ -11,7 +11,7 @@ from site_gateway import Gateway
 from sites import far_apart
 from steady_load import SteadyLoad
 from test_spreading import Machines, MakeMachines, make_machines
-from usage import digest, digests, import_text, place, rows, save
+from usage import digest, digests, import_text, now, place, rows, save
 
 __all__ = ["make_machines"]
 
@@ -99,7 +99,7 @@ def test_recover_goes_on_from_the_smaller_of_two_sites(make_machines: MakeMachin
     cluster("recover", "--trust-disks", "--yes")
     assert digest(cluster, instant) == answer
     assert len(rows(cluster, "at", "2024-01-02T00:00:00Z", "--dataset", "faults")) == 1
-    with SteadyLoad(cluster, others=("relay-0", "relay-1")):
+    with SteadyLoad(cluster, others=("relay-0", "relay-1"), since=now()):
         eventually(lambda: survives(cluster)[0] == "host")
         start_nodes(cluster, *lost)
         cluster("replace", "--after", "2s")

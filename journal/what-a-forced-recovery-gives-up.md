@@ -1,0 +1,22 @@
+# What a forced recovery gives up
+
+**The problem.** One replica was cut off for 2 s, the other two died, and the operator ran `recover --trust-disks`. 8,360 saved records were lost and 105 pictures changed. Nothing was marked, and `verify` passed.
+
+**The rule** is I8 of [the protocol](../docs/protocol.md#lives-and-branches): the forced term's own config lists a span as given up, and the group refuses it for ever.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What proves that nothing was lost? | The gateways' acks; two intact disks; nothing | Nearly nothing. Snapshots hold unacked records, and a finished script cannot be asked. One of two intact disks may be an old image. The model's `TWO_DISKS_ARE_PROOF` changes an answer. |
+| Where does the span start? | What the survivors hold; what they know to be final | What is final. A term that they missed may have ended the stream sooner and opened another (`STARTS_AT_WHAT_IS_HELD`). After a restart the store's `settled` falls back to its base, which may be minutes old, so the report uses the log's notes of the frontier. An idle group wrote no such note, and now writes one every 10 s. |
+| Where does it end? | Always at the recovery; at the last restart if a majority reports | At the restart where that is proven. The usual stall is a reset beside a dead node. Ending at the recovery would lose the whole wait for the operator, though the gateways have spooled all of it. A replica therefore now canvasses beside a verified peer that has lost the third, since the proof needs the roster to stand. |
+| Where is the mark? | In the settings' `lost`; in a field of the config | The config. The directory replaces the settings whole, and revisions need a start of their own. |
+| Is the span lost in every group? | Yes, as after a restore; only in the forced one | Only there. The other groups' answers are unchanged and cannot be got again. The cost is that an effect in another group may be read though its cause is lost. No snapshot in the span shows both groups. |
+| What of a backlog in the span? | Leave the streams open; close them | Close them. Otherwise records would be `saved` where no read reaches them. Now `late` lists them. |
+| What of later pictures? | Refuse them until every sensor has reported; name the sensors | Name them. One silent breaker would make every picture `lost` for months. The catalogue does not say which group lost a span, so the notice also names silent sensors of other groups. |
+| An open archive? | Mark all of it; refuse | Refuse. It has no frontier, so the mark would cover everything, and waiting at least lets the third node return. |
+
+**What it costs.** A recovery that in fact lost nothing now gives up a span too. In the stall after a reset that is the reboot plus 0.2 s. A read of all sensors is refused in the span of any group.
+
+**What is left.** The end of the span rests on clocks: if the missing replicas' clocks were ahead of every remaining one and the operator's, it ends too soon. Missing replicas that still run go on answering. A `backup` by release 0.8.0 leaves the mark out.
+
+**Tests.** `model/given_up.pml`; `sim --lost-site`, whose checker takes back the batches that the new branch lacks and demands that every answer which they change is marked; `test_forced_recovery.py`; `AForcedTerm.*`.

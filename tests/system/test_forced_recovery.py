@@ -1,0 +1,113 @@
+"""After a forced recovery, every instant has its old answer or is `lost`."""
+
+import re
+import signal
+import time
+
+from harness import Cluster, eventually
+from nodes import kill_nodes, settle, start_nodes
+from usage import (MakeCluster, digest, digests, import_text, loaded, nanos, now, picture, place,
+                   rows, save, shifted)
+
+LOST = "exit 4"
+
+
+def recover(cluster: Cluster) -> list[tuple[str, str]]:
+    """Gives the spans that it lost."""
+    done = cluster.json("recover", "--trust-disks", "--yes", "--json")
+    return [(span["after"], span["through"]) for span in done["lost"]]
+
+
+def test_a_stale_survivor_changes_no_answer(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=2)
+    place(cluster, "meter", 0)
+    place(cluster, "breaker", 1)
+    cluster("trigger", "add", "trip", "--where", "v > 5", "--before", "1s", "--after", "1s")
+    before = save(cluster, "breaker", 0)
+    old = digest(cluster, before)
+    cluster("verify", "now")
+    save(cluster, "breaker", 0)  # Each replica notes its frontier as the stream ends.
+    cluster("verify", "now")
+    cluster.kill(5, signal.SIGTERM)
+    tripped = save(cluster, "breaker", 1)
+    metered = save(cluster, "meter", 3)
+    revision = now()
+    rows(cluster, "at", before, "--with-late", "--revision", revision)
+    kill_nodes(cluster, 3, 4)
+    start_nodes(cluster, 5)
+
+    warning = eventually(lambda: re.search(r"may lose every instant after (\S+),",
+                                           cluster("recover", expect=8).stderr))
+    [(after, through)] = recover(cluster)
+    assert nanos(before) <= nanos(warning[1]) <= nanos(after) < nanos(tripped) < nanos(through)
+    later = shifted(through, 1000)
+
+    def check(target: Cluster) -> None:
+        assert digests(target, before) == [old] * 3
+        assert digests(target, tripped) == [LOST] * 3
+        for read in (("at", through), ("range", before, later), ("summary", before, later),
+                     ("gaps", before, later), ("events", before, later, "--where", "v > 0"),
+                     ("at", before, "--with-late", "--revision", revision)):
+            assert "a forced recovery gave up" in target(*read, expect=4).stderr
+        assert picture(target, metered, "--sensors", "meter")[0]["values"] == {"v": 3}
+        assert picture(target, before, "--with-late") == picture(target, before)
+        assert "may be out of date: breaker" in target("at", later, "--sensors", "breaker").stderr
+        target("extent")
+
+    eventually(lambda: cluster.json("dataset", "list", "--json")["datasets"][0]["lost"])
+    check(cluster)
+    fired = save(cluster, "breaker", 9)
+    eventually(lambda: fired in cluster("hold", "list", "--json").stdout
+               or cluster.json("trigger", "list", "--json")["triggers"][0]["firings"])
+    cluster("dataset", "set", "live", "--retention", "1d")
+    cluster("backup", "--to", vault := cluster.dir / "vault")
+    cluster.down()
+    cluster.up()
+    check(cluster)
+    restored = make_cluster(groups=1)
+    restored("restore", "--from", vault)
+    check(restored)
+
+
+def test_the_mark_needs_no_directory(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=2)
+    save(cluster, "breaker", 0)
+    cluster.kill(2)
+    tripped = save(cluster, "breaker", 1)
+    kill_nodes(cluster, 0, 1)
+    start_nodes(cluster, 2)
+    assert len(recover(cluster)) == 1
+    assert digest(cluster, tripped) == LOST
+
+
+def test_two_replicas_keep_what_came_after_their_restart(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=1)
+    cluster("replace", "--after", "never")
+    loaded(cluster, sensors=2, rate=100)
+    settle(cluster)
+    cluster.kill(0)
+    cluster.reset(1)
+    start_nodes(cluster, 1)
+    eventually(lambda: "cannot be shown" in cluster("status", expect=None).stdout)
+    time.sleep(0.5)
+    start = now()
+    time.sleep(1)
+
+    [(_, through)] = recover(cluster)
+    assert nanos(through) < nanos(start)
+    assert len(rows(cluster, "range", start, shifted(start, 10**9))) in range(198, 203)
+
+
+def test_an_open_archive_is_not_forced(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, spares=2)
+    for name, more in ("whole", ()), ("open", ("--keep-open",)):
+        import_text(cluster, f"{name}.csv", "time,v\n2026-01-01T00:00:00Z,1\n", "--dataset", name,
+                    *more)
+    old = digest(cluster, "now", "--dataset", "whole")
+    settle(cluster)
+    for node in cluster.nodes:
+        cluster.reset(node)
+    start_nodes(cluster, 0, 2, 4)
+    done = cluster("recover", "--trust-disks", "--yes", expect=5)
+    assert "it is not finished, so it cannot be forced" in done.stderr
+    assert digest(cluster, "now", "--dataset", "whole") == old
