@@ -1,5 +1,7 @@
 #include "tier/directory_tier.h"
 
+#include <algorithm>
+
 #include "tier/setback.h"
 #include "wire/message.h"
 
@@ -113,9 +115,9 @@ void DirectoryTier::on_status(NodeId from, GroupId group, const ReplicaStatus& s
 }
 
 void DirectoryTier::on_vouchers(std::span<const Voucher> vouchers) {
-  for (auto each = vouchers.rbegin(); each != vouchers.rend(); ++each) {
-    if (*each != own_) remember(former_writers_, *each);
-  }
+  std::for_each(vouchers.rbegin(), vouchers.rend(), [this](const Voucher& each) {
+    if (each != own_) remember(former_writers_, each);
+  });
 }
 
 Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer,
