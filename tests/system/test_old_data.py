@@ -7,7 +7,8 @@ one: when a format changes, add another. The second is the first after an upgrad
 amendments, so it has files of the late log, side streams and revisions. Those named for a release
 were written by it, through old_data/make.py. From that of 5bf9aa5 on they have two groups, and a
 sensor that has moved from one to the other and back. From 0.3.0 on they have a signed bundle too.
-From 0.6.0 on they also have a backup of another cluster, which was stalled.
+From 0.6.0 on they also have a backup of another cluster, which was stalled. From 0.7.0 on they
+have the tier of a third.
 """
 
 import hashlib
@@ -73,8 +74,8 @@ def written_by(*releases: str) -> pytest.MarkDecorator:
     return pytest.mark.parametrize("old", archives, indirect=True, ids=releases)
 
 
-WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0", "0.4.0", "0.5.0", "0.6.0")
-WITH_MOVES = written_by("5bf9aa5", "0.3.0", "0.4.0", "0.5.0", "0.6.0")
+WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0")
+WITH_MOVES = written_by("5bf9aa5", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0")
 
 
 def assert_answers(cluster: Cluster, file: Path) -> None:
@@ -96,6 +97,14 @@ def test_a_backup_of_format_2_is_restored(trio: Cluster, tmp_path: Path) -> None
     assert (folder / "stalled-backup/manifest").read_bytes()[14] == 2  # Its first field.
     trio("restore", "--from", folder / "stalled-backup")
     assert_answers(trio, folder / "stalled-answers.json")
+
+
+@pytest.mark.parametrize("release", ["0.7.0", "0.8.0"])
+def test_its_tier_is_restored(release: str, trio: Cluster, tmp_path: Path) -> None:
+    shutil.unpack_archive(OLD_DATA / f"storage-{release}.tar.xz", folder := tmp_path / "old")
+    trio("backup", "--check", url := f"file://{folder / 'tier'}")
+    trio("restore", "--from", url)
+    assert_answers(trio, folder / "tier-answers.json")
 
 
 @WITH_EXTRAS
@@ -167,7 +176,7 @@ def test_a_disk_from_before_the_upgrade_catches_up_after_a_power_loss(
     eventually(lambda: digests(old, stamp) == before)
 
 
-@written_by("0.3.0", "0.4.0", "0.5.0", "0.6.0")
+@written_by("0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0")
 def test_its_bundle_verifies_against_the_store(old: Cluster) -> None:
     report = old.json("verify", "--bundle", old.dir / "bundle", "--json")
     assert report["store_checked"] and report["records"] > 1000

@@ -14,8 +14,8 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from clocks import own_clock  # noqa: E402
 from gateways import start, stop  # noqa: E402
-from harness import Cluster  # noqa: E402
-from usage import Script, now, place, record  # noqa: E402
+from harness import Cluster, eventually  # noqa: E402
+from usage import Script, nanos, now, place, record  # noqa: E402
 
 TYPES = {"f": "float32", "d": "float64", "i": "int64", "u": "uint16"}
 WIDE = {f"c{channel}": channel for channel in range(250)}  # Enough of these make a block.
@@ -150,6 +150,22 @@ def back_up_past_a_stall(scratch: Path, kept: Path) -> None:
     (kept / "stalled-answers.json").write_text(json.dumps(answers))
 
 
+def leave_a_tier(scratch: Path, kept: Path) -> None:
+    """All that is left of a cluster: blocks, a late log, and a cut that is past every read."""
+    url = f"file://{scratch / 'tier'}"
+    with contextlib.closing(Cluster(scratch / "tiered", groups=1)) as tiered:
+        tiered.up()
+        tiered("dataset", "set", "live", "--tier", url, "--local-retention", "0s")
+        instants = write_rounds(tiered)
+        answers = answers_to(tiered, reads_of("live", instants))
+        eventually(lambda: any((scratch / "tier").glob("*/group-*/history/*/*/*")))
+        end = nanos(now())
+        eventually(lambda: any(nanos(each["at"]) >= end for each in
+                               tiered.json("backup", "--list", url, "--json")["datasets"]))
+    (scratch / "tier").rename(kept / "tier")
+    (kept / "tier-answers.json").write_text(json.dumps(answers))
+
+
 def pack(cluster: Cluster, folder: Path, archive: Path) -> None:
     text = cluster.file.read_text().replace(cluster.host, "127.0.0.1")
     (folder / "cluster.toml").write_text(text)
@@ -172,6 +188,7 @@ def main(archive: Path) -> None:
             cluster.close()
         (kept / "answers.json").write_text(json.dumps(answers))
         back_up_past_a_stall(Path(scratch), kept)
+        leave_a_tier(Path(scratch), kept)
         pack(cluster, kept, archive)
 
 
