@@ -21,7 +21,7 @@ from audit.lag import check_waits, describe_lags
 from audit.power import PoweredSite
 from audit.record import Record
 from audit.shifted_clock import own_clock_file, shifted_clock_env
-from audit.site import Client, Site
+from audit.site import Client, Site, release_of
 from audit.trial import NODES, SCRIPT_HOSTS, Features, Trial, visit
 
 # Whatever a run starts or mounts ends with it, and none of its packets can leave.
@@ -71,6 +71,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("with --cluster the outages are not known, so judge the printed waits")
     if options.cluster and options.corrections:
         parser.error("with --cluster the nodes' clocks are not ours to correct")
+    if options.upgrade_from and release_of(options.upgrade_from) < (0, 8):
+        parser.error("only release 0.8.0 or later can be upgraded under load")
     return options
 
 

@@ -7,7 +7,7 @@ import time
 from typing import Any
 
 from .record import Read, Record, Row, Write
-from .site import HUB, Client, outlasting_outages, release_of
+from .site import HUB, Client, outlasting_outages
 from .values import values_of
 from .writers import MS, Tokens
 
@@ -38,8 +38,7 @@ def write_chains(client: Client, record: Record, tokens: Tokens, stopping: threa
 def read_late_log(client: Client, store: Any, write: Write) -> Read:
     """At once after the verdict, which no command is quick enough for."""
     assert write.time
-    read = Read("late", write.time, write.time - 1, write.sensor, began=time.monotonic(),
-                old_reader=release_of(client.program) < (0, 3))
+    read = Read("late", write.time, write.time - 1, write.sensor, began=time.monotonic())
     table = store.rejected(read.start, read.end, sensors=write.sensor)
     read.rows = [Row(int(number), write.sensor, write.time, write.time, True)
                  for number in (table["n"] if len(table) else ())]

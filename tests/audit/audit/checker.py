@@ -171,8 +171,8 @@ def check_late_log(record: Record, history: History) -> Breaches:
         owed += untimed if read.start <= record.origin else []
         missing = sorted({write.number for write in owed if write.answered < record.asked(read)
                           and write.sensor.startswith(read.prefix)} - set(logged))
-        # One replica may be cut off. And 0.2.0's readers did not wait for the newest entries.
-        if missing and (read.final or (read.replica is None and not read.old_reader)):
+        # One replica may be cut off.
+        if missing and (read.final or read.replica is None):
             yield Breach("late log" if read.final else "D13", f"{read} lacks {missing[:5]}")
 
 

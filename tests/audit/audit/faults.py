@@ -15,7 +15,7 @@ from .jobs import wait_for
 from .record import Ill
 from .scene import ClientScene, Scene, dead, fill, paused
 from .shifted_clock import own_clock_file
-from .site import GATEWAYS, HUB, Site, is_release_one, release_of
+from .site import GATEWAYS, HUB, Site
 
 
 def _pause(scene: Scene, hosts: list[str]) -> None:
@@ -340,26 +340,6 @@ CLOCK_FAULTS: list[Fault] = [
 CORRECTIONS: list[Fault] = [
     corrections.slew_every_clock, corrections.nudge_every_clock, corrections.step_every_clock]
 
-# By the last release to which each does what the changelog lists as fixed.
-HARMFUL_TO: dict[tuple[int, ...], list[Fault]] = {
-    (0, 6, 0): [drain_node, remove_group],
-    (0, 2, 0): [
-        *BACKUPS, clock_faults.start_scripts_with_wrong_clock, clock_faults.step_clocks_in_turn,
-        clock_faults.start_script_on_wrong_machine, pair_faults.start_gateway_with_wrong_clock,
-        pair_faults.glitch_device_clock, pair_faults.hold_a_frame_from_the_future,
-        pair_faults.send_the_future_to_starting_gateways, retention_faults.hold_what_is_expiring,
-        pair_faults.kill_gateways_before_they_connect, retention_faults.keep_more_in_an_outage,
-        retention_faults.keep_more_without_a_replica, retention_faults.change_retention],
-    (0, 3, 0): [
-        clock_faults.step_two_clocks, clock_faults.start_group_with_wrong_clocks,
-        clock_faults.start_group_with_no_right_clock, clock_faults.start_group_with_one_wrong_time]}
-
-
-def mended_since(program: Path) -> list[Fault]:
-    """These wait for the end of an upgrade from it."""
-    return [fault for release, faults in HARMFUL_TO.items() if release_of(program) <= release
-            for fault in faults]
-
 
 def possible_faults(site: Site) -> list[Fault]:
     faults: list[Fault] = [
@@ -376,6 +356,4 @@ def possible_faults(site: Site) -> list[Fault]:
         faults += [cut_links] * 3 + [leave_replica_behind, cut_off_replica]
         faults += [pair_faults.deafen_gateways, pair_faults.cut_off_gateway,
                    pair_faults.stall_behind_narrow_links]
-    if is_release_one(site.programs[GATEWAYS[-1]]):  # It did not promise to keep all it hears.
-        return [each for each in faults if each.__module__ != pair_faults.__name__]
     return faults

@@ -15,7 +15,7 @@ from .frames import (ARRAYS, PMU_LATENESS, PMUS, WIDTH, Frame, FrameRecord, Rena
 from .jobs import Flag, Worker, start, wait_for
 from .pair import DEVICE_PORT, Pair
 from .record import Record
-from .site import GATEWAYS, Client, is_release_one
+from .site import GATEWAYS, Client
 from .values import nanos
 
 GROUPS = 3  # A picture of fewer would not go through the collectors.
@@ -58,7 +58,6 @@ class Fleet:
         for name in self.writers:  # Sensors that are declared together start in one group.
             client.run("rebalance", "--dataset", name).check_returncode()
         self._began = time.time_ns()
-        self._owed_after = self._began if is_release_one(client.program) else 0
         self.add_readers(client)
 
     def add_readers(self, client: Client) -> None:
@@ -66,7 +65,7 @@ class Fleet:
         self._client = client
         self._readers += [Worker(self._record, client.folder, read_frames, client, name,
                                  self._began, self._seed, self._rate) for name in self.writers]
-        if not is_release_one(client.program) and not self._renamer:
+        if not self._renamer:
             self._threads.append(renamer := start(self._record, self._rename))
             self._renamer = renamer
 
@@ -86,9 +85,6 @@ class Fleet:
         live = [each for reader in self._readers if (each := reader.finish())]
         sent = [FrameRecord(name, writer.finish(), self._record.origin)
                 for name, writer in self.writers.items()]
-        for frame in (frame for each in sent for frame in each.frames or ()):
-            if frame.time and frame.sent < self._owed_after:  # 0.1 only measured its first frames.
-                frame.sent_to = 0
         end = time.time_ns() + PMU_LATENESS
         last = [Worker(self._record, self._client.folder, read_frames_back, self._client, each,
                        self._began, self._seed, end) for each in sent if each.frames]

@@ -23,7 +23,7 @@ from .jobs import Flag
 from .published import PUBLISHED, hear
 from .raw import pictures_in
 from .record import HANG_S
-from .site import HUB, PATIENCE_S, Client, Process, is_release_one
+from .site import HUB, PATIENCE_S, Client, Process
 from .writers import MS
 
 PACERS = 4
@@ -81,7 +81,6 @@ def _await_while_printing(process: Process, printed: IO[bytes], stopping: Flag) 
 class FrameReaders:
     def __init__(self, client: Client, record: FrameRecord, began: int) -> None:
         self.record = record
-        self._old = is_release_one(client.program)
         self._client, self._began = client, began
         self._package = client.package()
         self._store = client.connect_to_time_reads()
@@ -94,9 +93,8 @@ class FrameReaders:
             jobs += [pool.submit(self._ask, stopping, f"{seed} {n}", 5 / rate) for n in range(2)]
             jobs += [pool.submit(self._burst, stopping, 100 / rate)]
             jobs += [pool.submit(self._watch, stopping)] if self.record.dataset == PMUS else []
-            if not self._old:
-                jobs += [pool.submit(self._subscribe, stopping, seed, rate // 5)]
-            if not self._old and self.record.dataset == PMUS:
+            jobs += [pool.submit(self._subscribe, stopping, seed, rate // 5)]
+            if self.record.dataset == PMUS:
                 jobs += [pool.submit(self._ask_with_late, stopping, seed, 25 / rate),
                          pool.submit(self._await_revisions, stopping),
                          pool.submit(self._hear_publish, stopping, rate // 5, 10**9 // rate)]
@@ -130,7 +128,7 @@ class FrameReaders:
             read.late, rows = rows[is_late], rows[~is_late]
         read.rows = self._alike.setdefault(read.kind + hashlib.sha1(rows.tobytes()).hexdigest(),
                                            rows)
-        read.named_b = None if self._old else named_b_in(table)
+        read.named_b = named_b_in(table)
         read.ended = time.time_ns()
         self.record.reads.append(read)
         return read
@@ -167,13 +165,13 @@ class FrameReaders:
             self._try(self._new(draw, time.time_ns()), draw.choice([0.02, 0.3]))
 
     def _new(self, draw: random.Random, now: int) -> FrameRead:
-        kinds = ["picture", "picture", "range", "summary"]
-        if not self._old:  # Only the concentrator's sensors have a rate.
-            kinds += ["events", "gaps"] if self.record.dataset == PMUS else ["events"]
+        kinds = ["picture", "picture", "range", "summary", "events"]
+        if self.record.dataset == PMUS:  # Only the concentrator's sensors have a rate.
+            kinds += ["gaps"]
         kind = draw.choice(kinds)
         end = draw.choice([now + draw.randint(-10 * MS, 20 * MS), draw.randint(self._began, now)])
         one = name_of(draw.choice([n for n in range(WIDTH) if not may_be_renamed(n)]))
-        glob = draw.choice(["*", one, one, *([] if self._old else ["a/*", "b/*"])])
+        glob = draw.choice(["*", one, one, "a/*", "b/*"])
         reach = (2000 if glob == one else 20) * MS * draw.choice([1, 1, 1, 5])
         if kind == "summary" and draw.random() < (0.5 if glob == one else 0.05):
             reach = end - self._began + 10**9

@@ -14,7 +14,7 @@ from .asking import ask_by_command, ask_by_http
 from .frames import NEVER, Subscription
 from .record import (AHEAD_MAX, CLASSES, EXPIRED, ROLLUP_STEP, UNAVAILABLE, WINDOWS, Gap, Read,
                      Record, Window)
-from .site import HUB, PATIENCE_S, Client, is_release_one, release_of
+from .site import HUB, PATIENCE_S, Client
 from .values import nanos, row_of
 from .writers import MS, Tokens
 
@@ -30,8 +30,7 @@ def perform(client: Client, dataset: str, read: Read) -> Read:
         error=answer.error, printed=len(answer.printed), rows=[], late=[], counts={}, gaps=[],
         fingerprint=hashlib.sha1(answer.printed).hexdigest(), token="", windows=[],
         chose_revision=read.with_late and not read.revision,
-        old_reader=release_of(client.program) < (0, 3), superseded=client.superseded,
-        noticed=None if is_release_one(client.program) else answer.noticed)
+        noticed=answer.noticed)
     if f"no sensor of class '{read.of_class}' matches" in read.error:  # So it must have no record.
         read.code, read.fingerprint = 0, ""
     if read.chose_revision:
@@ -87,12 +86,9 @@ class Readers:
         self._client, self._record, self._tokens = client, record, tokens
         self._prefixes, self._server = prefixes, server
         self._began = time.time_ns()
-        self._old = is_release_one(client.program)
         self._answered: list[Read] = []
 
     def _perform(self, read: Read, upgraded: bool = False) -> Read:
-        if read.of_class and self._client.superseded:  # Which knows no classes.
-            read, upgraded = dataclasses.replace(read, server=""), True
         client = self._client.operator() if upgraded and not read.server else self._client
         self._record.reads.append(read := perform(client, self._record.dataset, read))
         return read
@@ -106,8 +102,8 @@ class Readers:
             read = dataclasses.replace(
                 draw.choice(earlier) if again else self._new(draw),
                 replica=draw.choice([None, None, 0, 1, 2]), wait_s=draw.choice([0, 0.02, 0.3]),
-                server="" if self._old else draw.choice(["", "", self._server]))
-            read = self._perform(read, upgraded=not self._old and draw.random() < 0.5)
+                server=draw.choice(["", "", self._server]))
+            read = self._perform(read, upgraded=draw.random() < 0.5)
             if read.code == 0 and not again:
                 self._answered.append(read)
             if read.token and not again:
@@ -120,9 +116,9 @@ class Readers:
         prefix = draw.choice(self._prefixes) if kind != "digest" and draw.random() < 0.3 else ""
         if kind == "range" and self._tokens.late_time and draw.random() < 0.5:
             start, end = self._tokens.late_time - 1, self._tokens.late_time
-        if not self._old and draw.random() < 0.1:
+        if draw.random() < 0.1:
             return Read("gaps", end, end - draw.randint(1, 5000 * MS), prefix)
-        with_late = kind in ("picture", "range") and not self._old and draw.random() < 0.4
+        with_late = kind in ("picture", "range") and draw.random() < 0.4
         read = Read(kind, end, start, prefix, with_late=with_late)
         if kind == "summary" and self._record.rolled_up_from != NEVER and draw.random() < 0.7:
             read = summary_of_whole_steps(end - draw.randint(100 * MS, 5000 * MS), end, prefix)
@@ -170,7 +166,7 @@ class Readers:
             Read("picture", nanos(each["at"]), ended=time.monotonic(),
                  rows=[row_of(row) for row in each["records"]]) for each in pictures]
         # It skips no picture, so a long stall may leave its next one past retention.
-        never_began = code == UNAVAILABLE and (self._old or not pictures)
+        never_began = code == UNAVAILABLE and not pictures
         if not never_began and code not in (-signal.SIGKILL, self._record.retention and EXPIRED):
             self._record.troubles.append(f"`watch` {args} exited {code} at {time.time_ns()}")
         return [nanos(each["at"]) for each in pictures], code
@@ -191,9 +187,8 @@ class Readers:
         start = record.horizon(end + (record.retention or 0) // 2)
         # A record with no time is logged at its script's, which may be years off.
         reads = [Read("range", end, start), Read("digest", end),
-                 Read("late", 2 * end, start if record.retention else 0)]
-        if not self._old:
-            reads += [Read("range", end, start, with_late=True), Read("gaps", end, start)]
+                 Read("late", 2 * end, start if record.retention else 0),
+                 Read("range", end, start, with_late=True), Read("gaps", end, start)]
         if record.classes:
             reads += [Read("range", end, start, of_class=name) for name in CLASSES]
         if record.rolled_up_from != NEVER:

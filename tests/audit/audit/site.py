@@ -63,11 +63,6 @@ def release_of(program: Path) -> tuple[int, ...]:
     return tuple(map(int, version.split(b".")))
 
 
-def is_release_one(program: Path) -> bool:
-    """0.1 has no collectors, subscriptions, spool, past names or view with late records."""
-    return release_of(program) < (0, 2)
-
-
 def private_host() -> str:
     return "127." + ".".join(str(byte % 250 + 1) for byte in os.urandom(3))
 
@@ -84,7 +79,6 @@ class Client:
         self.cluster_file = cluster_file
         self.folder = folder
         self.upgraded: Client | None = None
-        self.superseded = False  # The run upgrades from this program.
         self._locks: dict[str, threading.RLock] = defaultdict(threading.RLock)
         self.address = "127.0.0.1"  # Where gateways find the devices.
         self.env = {"FREEZEFRAME_REALTIME": "0", **os.environ,

@@ -17,7 +17,7 @@ from .chains import write_chains
 from .classes import change_class, classes
 from .expiry import outlive_records, start_rollups
 from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, CLOCK_FAULTS, ONE_REPLICA, OUTAGES,
-                     PAIR_FAULTS, UNFELT, Fault, mended_since, possible_faults)
+                     UNFELT, Fault, possible_faults)
 from .fleet import Fleet
 from .frames import ARRAYS, NEVER, PMUS, Failure
 from .jobs import Worker, start, wait_for
@@ -27,7 +27,7 @@ from .record import Lags, Record
 from .relays import CALLER, IDLER, RELAYS, VISITOR, Relays
 from .retention_faults import LONG_RETENTION
 from .scene import ClientScene, Scene
-from .site import GATEWAYS, PATIENCE_S, Client, Site, is_release_one, roster_of
+from .site import GATEWAYS, PATIENCE_S, Client, Site, roster_of
 from .statuses import watch_status
 from .tier_faults import give_tiers, has_files, lose_tier
 from .triggers import list_last_firings, triggers
@@ -78,8 +78,7 @@ def _load(client: Client, record: Record, seed: int, period_s: float,
     threads += [start(record, readers.watch, stopping, 20 * period_s, math.inf),
                 start(record, readers.watch, stopping, 2 * period_s, 2),
                 start(record, write_chains, client, record, tokens, stopping, seed, period_s)]
-    if not is_release_one(client.program):
-        threads += [start(record, readers.subscribe, stopping, 20)]
+    threads += [start(record, readers.subscribe, stopping, 20)]
     threads += [start(record, readers.follow, stopping)] if record.retention else []
     timer = Worker(record, client.folder, time_pictures, client, BUSY_DATASETS, 4 * period_s)
     try:
@@ -113,19 +112,15 @@ def visit(client: Client, seed: int, seconds: float, period_s: float,
           upgrade_to: Path | None) -> Record:
     """Loads a cluster whose machines are someone else's to fail. Only the clients fail here."""
     record, draw = Record(), random.Random(seed)
-    client.superseded = upgrade_to is not None
     with load(client, record, seed, period_s) as (writers, fleet, relays):
         fleet.pair.failures += [Failure(n, 0, NEVER) for n in range(2)]  # Their links may be cut.
         groups = groups_of({name: client.status(name) for name in DATASETS})
-        faults = [fault for fault in CLIENT_FAULTS
-                  if not (fault in PAIR_FAULTS and is_release_one(client.program))
-                  and not (upgrade_to and fault in mended_since(client.program))]
         rest(record, FIRST_CALM_S)
         client.note("the machines may fail from now on")
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
             scene = ClientScene(client, record, writers, fleet, relays, groups, draw)
-            start(record, draw.choice(faults), scene).join()
+            start(record, draw.choice(CLIENT_FAULTS), scene).join()
             time.sleep(draw.uniform(0, 2))
         if upgrade_to:  # The caller has upgraded the nodes by now.
             fleet.add_readers(Client(upgrade_to, client.cluster_file, client.folder))
@@ -152,7 +147,6 @@ class Trial:
         self._draw = random.Random(seed)
         self._only, self._without = only, without
         self._exclusive = [BAD_DISKS, CLOCK_FAULTS] if clocks_apart else [BAD_DISKS]
-        self._upgrading = False
         self._faults_of_features: list[Fault] = []
         self._replica_faults = 0  # Since the cluster was last whole.
         self._datasets = [*DATASETS]
@@ -163,10 +157,8 @@ class Trial:
             features: Features) -> None:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
-        site.superseded = upgrade_to is not None
         site.create(SPARES)
-        if not is_release_one(site.program):
-            site.add_collectors(site.program)
+        site.add_collectors(site.program)
         if self._seed % 3 == 0:
             site.run("dataset", "set", "live", "--retention", f"{RETENTION_S}s").check_returncode()
             record.retention = RETENTION_S * 10**9
@@ -232,8 +224,7 @@ class Trial:
     def _possible(self) -> list[Fault]:
         return [fault for fault in possible_faults(self.site) + self._faults_of_features
                 if fault.__name__ in (self._only or [fault.__name__])
-                and fault.__name__ not in self._without
-                and not (self._upgrading and fault in mended_since(self.site.program))]
+                and fault.__name__ not in self._without]
 
     def _round(self, clients: Clients) -> list[Fault]:
         self._play(faults := self._deal(), clients)
@@ -248,7 +239,6 @@ class Trial:
     def _upgrade(self, program: Path, clients: Clients) -> None:
         """As docs/deploy.md says, with faults between the steps. Most old clients stay."""
         site, fleet = self.site, clients[1]
-        self._upgrading = True
         for rack in range(3):
             with self._step(f"rack {rack} is upgraded"):
                 for node in site.nodes[rack::3]:
@@ -268,7 +258,6 @@ class Trial:
         fleet.add_readers(site.upgraded)
         for host in clients[0][-1].host, VISITOR:  # From their next start.
             site.programs[host] = program
-        self._upgrading = False
         self._deck.clear()
 
     @contextlib.contextmanager
