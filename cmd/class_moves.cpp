@@ -112,9 +112,7 @@ class Stragglers {
     obstacle_ = fmt::format("'{}' can move only while groups {} and {} both work", first.name,
                             raw(group), raw(first.group));
     if (writer == nullptr) return;
-    obstacle_ += fmt::format(
-        ", and its writer, {}, has not moved it. If that is of release 0.6.0, stop or upgrade it",
-        writer->owner);
+    obstacle_ += fmt::format(", and its writer, {}, has not moved it", writer->owner);
   }
 
   Admin& admin_;

@@ -42,13 +42,6 @@ Result<> add(const Options& options) {
   const std::vector<Instant> span = TRY(moments.resolve(*reader, {}));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   const std::uint32_t id = TRY(admin->add_hold({options.dataset, span[0], span[1], options.why}));
-  // Nodes of an earlier release do not say what they lack.
-  const Result<Picture> start = reader->at(span[0], {.wait = 0s});
-  if (!start && start.error().code == ErrorCode::expired) {
-    TRY(admin->change(DropHold{options.dataset, id}));
-    return fail(ErrorCode::expired, "no hold was added, because its start is gone: {}",
-                start.error().message);
-  }
   const EventHold hold{id, span[0], span[1], options.why};
   options.common.print(json_of(hold), table_of({hold}));
   if (const std::string text = find_start_notice(*reader, span[0], {.wait = 0s}); !text.empty())

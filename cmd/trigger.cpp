@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "admin/releases.h"
 #include "admin/timing.h"
 #include "client/conditions.h"
 #include "client/event_walk.h"
@@ -190,9 +189,7 @@ Result<> add(const Options& options) {
     // The condition may name a sensor of a class that is down.
     if (!tried && (down.empty() || !is_stall(tried.error()))) return fail(tried.error());
   }
-  // As the directory's writer, a node of an earlier release would drop the trigger.
   const ClusterStatus status = admin->status();
-  TRY(check_upgraded_to({0, 7}, status));
   trigger.noted_through = start_of(trigger, dataset, stable, status, down);
   TRY(admin->add_trigger({options.dataset, trigger}, up));
   if (!down.empty()) {

@@ -5,7 +5,6 @@
 
 #include "admin/directory_link.h"
 #include "admin/holdup.h"
-#include "admin/releases.h"
 #include "admin/timing.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
@@ -172,29 +171,6 @@ Error Admin::explain_silence(Error error) {
   return error;
 }
 
-// Any node may get a replica, or become the directory's writer.
-Result<> Admin::check_nodes_run(std::pair<int, int> release) {
-  Nodes nodes;
-  for (const NodeEntry& node : cluster().nodes) nodes.push_back(node.id);
-  return check_upgraded_to(
-      release, link_->poll({{directory_group, nodes}}, AskStatus{}, directory::timing::brief_wait));
-}
-
-// A node of 0.6.0 would pass over a class, and refuse the records of an int16 or int32 channel.
-Result<> Admin::check_can_register(const Dataset& dataset, const std::vector<SensorSpec>& sensors) {
-  const auto counts = [](const Channel& channel) { return is_counts(channel.field.type); };
-  const SensorSpec* with_counts = nullptr;
-  for (const SensorSpec& spec : sensors) {
-    TRY(directory::check_class(dataset, spec));
-    if (std::ranges::any_of(spec.channels, counts) && dataset.find(spec.name) == nullptr)
-      with_counts = &spec;
-  }
-  const Result<> upgraded = with_counts != nullptr ? check_nodes_run({0, 7}) : Result<>();
-  if (upgraded) return {};
-  return fail(upgraded.error().code, "sensor '{}' has an int16 or int32 channel, but {}",
-              with_counts->name, upgraded.error().message);
-}
-
 Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset,
                                                       const std::vector<SensorSpec>& sensors,
                                                       double dataset_rate,
@@ -208,7 +184,8 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
         return !directory::check_class(as_cached, spec);
       }))
     before = TRY(catalog());
-  TRY(check_can_register(*TRY(before->dataset(dataset)), sensors));
+  for (const SensorSpec& spec : sensors)
+    TRY(directory::check_class(*TRY(before->dataset(dataset)), spec));
   std::vector<GroupId>& used = groups_used_[dataset];
   for (auto& specs : requests_for(*TRY(before->dataset(dataset)), sensors)) {
     const std::string last = specs.back().name;
@@ -244,9 +221,6 @@ void Admin::prefer_groups(const std::string& dataset, std::vector<GroupId> group
 
 Result<> Admin::drop_dataset(const DatasetHead& dataset) {
   const CatalogPtr before = cached();
-  const Nodes directory = replicas_of(before->groups.at(directory_group));
-  TRY(check_upgraded_to(
-      {0, 2}, link_->poll({{directory_group, directory}}, AskStatus{}, timing::answer_wait)));
   TRY(change(DropDataset{dataset.name, dataset.groups.front()}));
   std::map<GroupId, Nodes> replicas;
   for (const GroupId id : dataset.groups) replicas[id] = replicas_of(before->groups.at(id));

@@ -176,8 +176,6 @@ class Admin {
   Result<PutNodes> nodes_unknown_to(const Catalog& known);
   Result<std::vector<Nodes>> pick_rosters(std::size_t count, const std::set<NodeId>& preferred);
   Result<GroupId> form_group(AddGroup request, const std::set<NodeId>& preferred);
-  Result<> check_can_register(const Dataset& dataset, const std::vector<SensorSpec>& sensors);
-  Result<> check_nodes_run(std::pair<int, int> release);
   Result<> await_catalog(const std::string& what, const std::function<bool(const Catalog&)>& done);
   Result<> await_state(const std::string& dataset, Dataset::State state);
   Result<> await_settings(const std::string& dataset,

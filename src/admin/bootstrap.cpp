@@ -50,10 +50,8 @@ bool has_formed(const GroupStatus& status) {
   });
 }
 
-// An earlier release tells only of the groups that it is asked about.
-bool shows_data(const ClusterStatus::value_type& group) {
-  const auto was_used = [](const auto& each) { return each.second.node_was_used; };
-  return has_formed(group.second) || std::ranges::any_of(group.second, was_used);
+bool shows_data(const GroupStatus& status) {
+  return std::ranges::any_of(status, [](const auto& each) { return each.second.node_was_used; });
 }
 
 // A client with no catalogue asks the first three nodes first. Everyone who makes the cluster at
@@ -123,19 +121,14 @@ Result<> Admin::bootstrap(std::size_t groups, const DatasetOptions& live) {
 Result<> Admin::make_directory() {
   const std::set<NodeId> ids = nodes_in(cluster());
   const Nodes nodes(ids.begin(), ids.end());
-  std::map<GroupId, Nodes> asked{{directory_group, nodes}, {GroupId{0}, nodes}};
-  for (std::uint32_t i = roster_size; i < nodes.size(); ++i) {
-    asked[static_cast<GroupId>(i / roster_size)].push_back(nodes[i]);
-  }
   const Uptime deadline = link_->now().steady + patience_.load();
   while (true) {
-    ClusterStatus status = link_->poll(asked, AskStatus{}, timing::answer_wait);
+    ClusterStatus status =
+        link_->poll({{directory_group, nodes}}, AskStatus{}, timing::answer_wait);
     if (has_formed(status[directory_group])) return {};
-    const auto silent = std::ranges::find_if(
-        asked, [&](const auto& each) { return status[each.first].size() < each.second.size(); });
-    if (silent == asked.end()) {
+    if (status[directory_group].size() == nodes.size()) {
       TRY(check_folders_open(status[directory_group]));
-      if (was_created(cluster()) || std::ranges::any_of(status, shows_data)) {
+      if (was_created(cluster()) || shows_data(status[directory_group])) {
         return fail(directory_lost(cluster()));
       }
       const Nodes roster = first_directory_roster(cluster(), status[directory_group]);
@@ -144,7 +137,7 @@ Result<> Admin::make_directory() {
           link_->poll({{directory_group, roster}}, create, timing::answer_wait);
       if (made.at(directory_group).size() == roster_size) return {};
     } else if (link_->now().steady >= deadline) {
-      return fail(link_->explain(silence_of(silent->second, status[silent->first])));
+      return fail(link_->explain(silence_of(nodes, status[directory_group])));
     }
     std::this_thread::sleep_for(timing::poll_pause);
   }

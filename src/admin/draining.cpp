@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "admin/releases.h"
 #include "base/fail.h"
 #include "directory/draining.h"
 #include "directory/placement.h"
@@ -12,18 +11,6 @@ namespace {
 
 constexpr int looks_per_survey = 40;
 constexpr int obstacles_max = 15;  // Half a minute's worth, in which a node may restart.
-
-// Any node may become the directory's writer, and an earlier one would ignore the marks.
-Result<Survey> survey_upgraded(Admin& admin) {
-  TRY(admin.learn_nodes());
-  Survey survey = TRY(take_survey(admin));
-  ClusterStatus versions;
-  for (const auto& [node, machine] : survey.nodes) {
-    if (machine.running) versions[directory_group][node].version = machine.version;
-  }
-  TRY(check_upgraded_to({0, 7}, versions));
-  return survey;
-}
 
 Result<> mark(Admin& admin, const std::set<NodeId>& nodes, bool drained, bool for_now) {
   const CatalogPtr catalog = admin.cached();
@@ -49,8 +36,11 @@ Result<> check_can_drain(const Survey& survey, const std::set<NodeId>& nodes) {
   Catalog catalog = *survey.catalog;
   catalog.drained.insert(nodes.begin(), nodes.end());
   directory::FactsByNode facts;
+  FeatureLevel needed{};
+  for (const auto& [id, status] : survey.status) needed = std::max(needed, level_reached(status));
   for (const auto& [node, machine] : survey.nodes) {
-    if (machine.facts && catalog.racks.contains(node)) facts[node] = *machine.facts;
+    if (machine.facts && catalog.racks.contains(node) && level_of(machine.version) >= needed)
+      facts[node] = *machine.facts;
   }
   for (auto [id, group] : catalog.groups) {
     const auto begun = std::exchange(group.replacement, std::nullopt);
@@ -80,7 +70,8 @@ std::size_t count_groups_on(const Catalog& catalog, const std::set<NodeId>& node
 }
 
 Result<> begin_drain(Admin& admin, const std::set<NodeId>& nodes, bool for_now) {
-  TRY(check_can_drain(TRY(survey_upgraded(admin)), nodes));
+  TRY(admin.learn_nodes());
+  TRY(check_can_drain(TRY(take_survey(admin)), nodes));
   return mark(admin, nodes, true, for_now);
 }
 
@@ -140,7 +131,8 @@ std::set<NodeId> nodes_to_free(const Catalog& catalog, const Dataset& dataset) {
 
 Result<std::vector<GroupId>> remove_groups(Admin& admin, const std::string& dataset,
                                            std::size_t count, std::string_view sensor_class) {
-  const Survey survey = TRY(survey_upgraded(admin));
+  TRY(admin.learn_nodes());
+  const Survey survey = TRY(take_survey(admin));
   const Dataset& shrinking = *TRY(survey.catalog->dataset(dataset));
   std::vector<GroupId> groups =
       TRY(groups_to_remove(*survey.catalog, shrinking, count, sensor_class));

@@ -1,7 +1,6 @@
 // Holds and retention: a command succeeds only once the replicas have said what they keep.
 #include "admin/admin.h"
 #include "admin/directory_link.h"
-#include "admin/releases.h"
 #include "admin/tiers.h"
 #include "admin/timing.h"
 #include "base/fail.h"
@@ -15,11 +14,9 @@
 namespace freezeframe {
 namespace {
 
-// One of an earlier release tells only of its config.
 bool is_bound(const ReplicaStatus& replica, std::uint64_t version) {
-  if (!replica.config || !replica.intact) return false;
-  return (replica.keeping ? replica.keeping->settings_version : replica.config->settings.version) >=
-         version;
+  return replica.config && replica.intact && replica.keeping &&
+         replica.keeping->settings_version >= version;
 }
 
 // Versions do not show it: a directory that was recovered from an old disk gives them out again.
@@ -151,7 +148,6 @@ Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& optio
   if (!options.tier && !options.local_retention) return set_options(name, options);
   const CatalogPtr before = TRY(catalog());
   const Dataset& dataset = *TRY(before->dataset(name));
-  TRY(check_nodes_know_tiers(*this));
   std::string url = options.tier.value_or(dataset.tier);
   if (!url.empty()) url = TRY(StoreUrl::parse(url)).text();
   DatasetOptions whole = options;
@@ -177,7 +173,6 @@ Result<> Admin::try_tier(const std::string& dataset) {
 }
 
 Result<> Admin::set_options(const std::string& name, const DatasetOptions& options) {
-  if (options.rollup) TRY(check_upgraded_to({0, 7}, status()));
   if (!options.retention && !options.rollup && !options.rollup_retention) {
     TRY(change(SetDataset{name, options}));
     return await_settings(name);

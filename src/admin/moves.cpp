@@ -8,18 +8,14 @@ namespace freezeframe {
 
 Result<> Admin::move_within_classes(const std::string& dataset,
                                     std::vector<MoveSensors::Move>& moves) {
-  const auto drop_outdated = [&]() -> Result<> {
-    const CatalogPtr latest = TRY(catalog());
-    const Dataset& now = *TRY(latest->dataset(dataset));
-    std::erase_if(moves, [&](const MoveSensors::Move& move) {
-      const Sensor* sensor = now.find(move.sensor);
-      return sensor == nullptr || now.class_of(sensor->group) != now.class_of(move.to);
-    });
-    return {};
-  };
-  TRY(drop_outdated());  // A directory of 0.7.0 would make them.
   TRY(move_sensors(dataset, moves, true));
-  return drop_outdated();
+  const CatalogPtr latest = TRY(catalog());
+  const Dataset& now = *TRY(latest->dataset(dataset));
+  std::erase_if(moves, [&](const MoveSensors::Move& move) {
+    const Sensor* sensor = now.find(move.sensor);
+    return sensor == nullptr || now.class_of(sensor->group) != now.class_of(move.to);
+  });
+  return {};
 }
 
 std::optional<NotedMoves> Admin::noted_moves(GroupId group, std::span<const SensorId> sensors) {

@@ -3,7 +3,6 @@
 
 #include "admin/admin.h"
 #include "admin/directory_link.h"
-#include "admin/releases.h"
 #include "admin/survey.h"
 #include "admin/tiers.h"
 #include "admin/timing.h"
@@ -33,12 +32,13 @@ std::uint32_t free_group_id(Admin& admin) {
   return id;
 }
 
-// Those that answer, and whose disks take records.
+// Those that answer, have a feature level, and whose disks take records.
 std::set<NodeId> fit_to_join(Admin& admin, const std::set<NodeId>& nodes) {
   ClusterStatus answers = admin.ask_replicas({{directory_group, Nodes(nodes.begin(), nodes.end())}},
                                              AskStatus{.measures_room = true}, timing::answer_wait);
   std::set<NodeId> fit;
   for (const auto& [node, status] : answers[directory_group]) {
+    if (!level_of(status.version)) continue;
     if (!status.node || status.node->free_bytes >= HistoryShape().reserve_bytes) fit.insert(node);
   }
   return fit;
@@ -116,7 +116,6 @@ Result<> Admin::create_dataset(const std::string& name, bool archive, const Data
   // Spares stay spare while other nodes are as far apart.
   const std::vector<Nodes> rosters = TRY(pick_rosters(groups, directory::nodes_in_use(*known)));
   const bool has_tier = !options.tier.value_or("").empty();
-  if (has_tier) TRY(check_nodes_know_tiers(*this));
   TRY(change(CreateDataset{name, archive, options, rosters, free_group_id(*this)}));
   TRY(await_made(name));
   return has_tier ? try_tier(name) : Result<>();
@@ -179,14 +178,6 @@ Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wante
       TRY(await_ready(id));
       ++count;
     }
-  } else {
-    TRY(check_nodes_run({0, 7}));
-    std::map<GroupId, Nodes> replicas;
-    for (const auto& [id, group] : known->groups) {
-      if (id == directory_group || group.dataset == dataset) replicas[id] = replicas_of(group);
-    }
-    TRY(check_silent_are_upgraded(replicas,
-                                  ask_replicas(replicas, AskStatus{}, timing::answer_wait)));
   }
   for (; count < groups; ++count) {
     TRY(form_group({.dataset = dataset, .sensor_class = wanted.name, .lateness = wanted.lateness},
@@ -198,10 +189,6 @@ Result<> Admin::set_class(const std::string& dataset, const LatenessClass& wante
 Result<GroupId> Admin::form_group(AddGroup request, const std::set<NodeId>& preferred) {
   const std::string& dataset = request.dataset;
   const Nodes& roster = request.roster = TRY(pick_rosters(1, preferred)).front();
-  if (const Dataset* known = cached()->find(dataset); known != nullptr && !known->classes.empty()) {
-    TRY(check_upgraded_to(
-        {0, 7}, ask_replicas({{directory_group, roster}}, AskStatus{}, timing::answer_wait)));
-  }
   const auto unchosen =
       std::ranges::remove_if(request.spares, [&](NodeId node) { return !contains(roster, node); });
   request.spares.erase(unchosen.begin(), unchosen.end());
@@ -278,8 +265,11 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
                    AskStatus{.measures_room = true}, timing::answer_wait);
   candidates.clear();
   RoomForACopy room;
+  FeatureLevel needed{};
+  for (const auto& [id, status] : statuses) needed = std::max(needed, level_reached(status));
+  if (joining) TRY(check_have_level(needed, answers[directory_group]));
   for (const auto& [node, answer] : answers[directory_group]) {
-    candidates.insert(node);
+    if (level_of(answer.version) >= needed) candidates.insert(node);
     if (answer.node) room.free_bytes[node] = answer.node->free_bytes;
   }
   if (joining && !candidates.contains(*joining)) {
@@ -320,9 +310,6 @@ Result<> Admin::replace(NodeId leaving, std::optional<NodeId> joining) {
     if (latest->find(id) == nullptr) continue;  // Its dataset was dropped.
     const Group& group = latest->groups.at(id);
     const NodeId chosen = TRY(choose(*latest, group, room));
-    if (needs_release_0_7(*latest, group))
-      TRY(check_upgraded_to(
-          {0, 7}, ask_replicas({{directory_group, {chosen}}}, AskStatus{}, timing::answer_wait)));
     const Result<> begun = change(
         ReplaceReplica{id, leaving, chosen, std::make_optional(known->groups.at(id).replacement)});
     if (!begun && cached()->find(id) != nullptr) return fail(begun.error());

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "admin/releases.h"
 #include "base/fail.h"
 #include "runtime/clock.h"
 
@@ -66,8 +65,6 @@ Result<> check_nodes_have_all(Admin& admin, const DatasetHead& dataset) {
 }
 
 }  // namespace
-
-Result<> check_nodes_know_tiers(Admin& admin) { return check_upgraded_to({0, 7}, admin.status()); }
 
 Result<> prepare_to_leave_tier(Admin& admin, const DatasetHead& dataset) {
   TRY(check_nodes_have_all(admin, dataset));

@@ -5,9 +5,6 @@
 
 namespace freezeframe {
 
-// An earlier release would ignore the tier's settings, and say nothing.
-Result<> check_nodes_know_tiers(Admin& admin);
-
 // O6. Fails as `unsafe` while the tier may have the only copy of something. Otherwise it leaves the
 // dataset with no local retention, so that this stays true.
 Result<> prepare_to_leave_tier(Admin& admin, const DatasetHead& dataset);

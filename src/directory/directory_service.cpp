@@ -163,10 +163,10 @@ class DirectoryService::Impl {
     }
   }
 
-  void on(Peer from, RequestId /*id*/, const Following& notice, Now now) {
+  void on(Peer from, RequestId /*id*/, const Following& /*notice*/, Now now) {
     if (!is_node(from)) return;
     followed_at_ = now.steady;
-    if (notice.takes_detours) editors_network_.on_following(node_of(from), now.steady);
+    editors_network_.on_following(node_of(from), now.steady);
   }
 
   void on(Peer from, RequestId /*id*/, const Detoured& detoured, Now now) {

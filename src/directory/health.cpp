@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "base/version.h"
 #include "directory/placement.h"
 #include "directory/spreading.h"
 #include "directory/topology.h"
@@ -99,9 +100,27 @@ Result<> check_not_restoring(const Catalog& catalog, const Group& group) {
               describe_group(group.id), group.dataset);
 }
 
-bool needs_release_0_7(const Catalog& catalog, const Group& group) {
-  const Dataset* dataset = catalog.find(group.dataset);
-  return group.id == directory_group || (dataset != nullptr && !dataset->classes.empty());
+std::optional<FeatureLevel> level_of(std::string_view version) {
+  const std::pair<int, int> release = release_in(version);
+  if (release < std::pair(0, 8)) return std::nullopt;
+  return release == std::pair(0, 8) ? FeatureLevel::release_0_8 : FeatureLevel::release_0_9;
+}
+
+FeatureLevel level_reached(const GroupStatus& status) {
+  FeatureLevel level{};
+  for (const auto& [node, replica] : status) {
+    if (replica.config) level = std::max(level, replica.config->level);
+  }
+  return level;
+}
+
+Result<> check_have_level(FeatureLevel level, const GroupStatus& status) {
+  for (const auto& [node, replica] : status) {
+    if (level_of(replica.version) >= level) continue;
+    return fail(ErrorCode::unsafe, "node {} runs {}, which is too old; upgrade it first", raw(node),
+                replica.version.empty() ? "0.1.0" : replica.version);
+  }
+  return {};
 }
 
 Nodes unheard_by(const ReplicaStatus& replica) {

@@ -68,8 +68,13 @@ Result<> check_not_restoring(const Catalog& catalog, const Group& group);
 Result<> check_stayers_reach_the_tier(const GroupStatus& status, NodeId leaving,
                                       const Nodes& stayers);
 
-// As the directory's writer, an earlier release would drop the settings that it does not know. Nor
-// can it tell readers when a sensor left its class.
-bool needs_release_0_7(const Catalog& catalog, const Group& group);
+// Of a node that gives this version. Empty before release 0.8.0, which ranks beneath every level.
+std::optional<FeatureLevel> level_of(std::string_view version);
+
+// The highest that any of these replicas' configs has.
+FeatureLevel level_reached(const GroupStatus& status);
+
+// `unsafe` if a node that has answered lacks that level.
+Result<> check_have_level(FeatureLevel level, const GroupStatus& status);
 
 }  // namespace freezeframe

@@ -25,6 +25,7 @@ void NodeWatch::on_status(NodeId from, const ReplicaStatus& status, Now now) {
   const bool was_running = find(from, now) != nullptr;
   Heard& heard = heard_[from];
   heard = {was_running ? heard.since : now.steady, now.steady, status.node};
+  heard.level = level_of(status.version);
   std::erase_if(copied_,
                 [&](const Copied& each) { return now.steady >= each.at + timing::room_lags; });
   for (const Copied& each : copied_) {
@@ -52,6 +53,12 @@ std::set<NodeId> NodeWatch::running(Now now) const {
   for (const auto& [node, heard] : heard_) {
     if (find(node, now) != nullptr) nodes.insert(node);
   }
+  return nodes;
+}
+
+std::set<NodeId> NodeWatch::fit_to_join(Now now) const {
+  std::set<NodeId> nodes = running(now);
+  std::erase_if(nodes, [this](NodeId node) { return heard_.at(node).level < level_needed_; });
   return nodes;
 }
 

@@ -17,8 +17,9 @@ class NodeWatch {
   struct Heard {
     Uptime since = never;  // It has answered without a break from then on.
     Uptime last = long_ago;
-    std::optional<NodeFacts> facts;  // A release up to 0.6.0 gives none.
-    unsigned unanswered = 0;         // Rounds of asking, so that a pause here condemns nobody.
+    std::optional<NodeFacts> facts;
+    unsigned unanswered = 0;  // Rounds of asking, so that a pause here condemns nobody.
+    std::optional<FeatureLevel> level;
   };
 
   void ask_all(Network& network, const Catalog& catalog);
@@ -33,6 +34,11 @@ class NodeWatch {
   // Null unless it is running.
   const Heard* find(NodeId node, Now now) const;
   std::set<NodeId> running(Now now) const;
+
+  // Those that may be given a replica: they run, and have the highest level that any group has
+  // reached. Such a group would keep any other out (U1).
+  std::set<NodeId> fit_to_join(Now now) const;
+  void on_level_reached(FeatureLevel level) { level_needed_ = std::max(level_needed_, level); }
 
   // Those that have no replica, and have left several questions unanswered. Nothing while any such
   // node has yet to answer this writer, and may still.
@@ -53,6 +59,7 @@ class NodeWatch {
   std::map<NodeId, Heard> heard_;
   std::vector<Copied> copied_;
   Duration gone_after_{};
+  FeatureLevel level_needed_{};
 };
 
 }  // namespace freezeframe::directory

@@ -1,11 +1,11 @@
 #include "directory/reconciler.h"
+#include "base/version.h"
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/fail.h"
 #include "base/overloaded.h"
-#include "base/version.h"
 #include "directory/decide.h"
 #include "directory/labels.h"
 #include "directory/placement.h"
@@ -126,6 +126,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   watch.silent_for[from] = {};
   discount_if_foreign(kept, watch.life);
   losses_.on_status(from, group, kept);
+  if (kept.config) nodes_.on_level_reached(kept.config->level);
   if (kept.config) lost_moves_.on_labels(group, kept.config->settings.labels_version);
   if (const auto moves = std::exchange(kept.moves, std::nullopt); moves && kept.config)
     lost_moves_.on_shown(from, group, *kept.config, *moves);
@@ -470,9 +471,7 @@ Result<Edits> Reconciler::replace_the_dead(const Catalog& catalog, const Group& 
   // here.
   const bool evicts = best.config->settings.kind == DatasetKind::live && !best.awaits_time;
   if (evicts && contains(best.view.members, *dead)) return Edits();
-  std::set<NodeId> running = nodes_.running(now);
-  if (needs_release_0_7(catalog, group))
-    std::erase_if(running, [&](NodeId node) { return !nodes_.find(node, now)->facts; });
+  const std::set<NodeId> running = nodes_.fit_to_join(now);
   RoomForACopy room;
   room.fit_to(group.id, watch.status);
   for (const NodeId node : running) {

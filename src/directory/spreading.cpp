@@ -174,13 +174,12 @@ bool SpreadPlanner::is_last_resort(const Group& group, const Group::Replacement&
          crowd->second.domain != Domain::host;
 }
 
-// A node of an earlier release does not say where it is, so no step could be shown to help.
 FactsByNode Spreader::ready_nodes(const Catalog& catalog, const NodeWatch& nodes, Now now) {
   FactsByNode ready;
-  for (const NodeId node : nodes_of(catalog)) {
-    const NodeWatch::Heard* heard = nodes.find(node, now);
-    if (heard != nullptr && heard->facts && now.steady >= rests_[node].until)
-      ready[node] = *heard->facts;
+  for (const NodeId node : nodes.fit_to_join(now)) {
+    const std::optional<NodeFacts>& facts = nodes.find(node, now)->facts;
+    if (facts && catalog.racks.contains(node) && now.steady >= rests_[node].until)
+      ready[node] = *facts;
   }
   return ready;
 }

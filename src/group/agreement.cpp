@@ -7,7 +7,6 @@
 namespace freezeframe::protocol {
 
 void Agreement::on_row(const Row& row) {
-  if (!row.has_sums) without_sums_in_ = std::max(without_sums_in_, row.epoch.term);
   auto source = std::ranges::find(sources_, row.from, &Source::node);
   if (source == sources_.end()) source = sources_.insert(source, {row.from});
   if (row.epoch.term < source->term) return;
@@ -20,7 +19,7 @@ void Agreement::on_row(const Row& row) {
     const Row::Entry& entry = row.entries[place];
     Claims& claims = source->streams[place];
     if (entry.held <= std::max(claims.matched, claims.last.number)) continue;
-    if (!row.has_sums || entry.sum == unknown_sum) {
+    if (entry.sum == unknown_sum) {
       claims.matched = entry.held;
       continue;
     }
@@ -76,16 +75,6 @@ std::uint64_t Agreement::agreed(const Stream& stream) const {
     if (state_.current->is_majority(holders)) return matched;
   }
   return 0;
-}
-
-void guess_sums(std::vector<Row>& relayed, const Store& store) {
-  for (std::size_t place = relayed.size(); place-- > 0;) {
-    if (relayed[place].has_sums) continue;
-    Row row = relayed[place];
-    row.has_sums = true;
-    for (Row::Entry& entry : row.entries) entry.sum = store.sum_at(entry.stream, entry.held);
-    relayed.push_back(std::move(row));
-  }
 }
 
 }  // namespace freezeframe::protocol

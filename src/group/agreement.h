@@ -19,9 +19,6 @@ class Agreement {
   // How many batches of an open stream of the current config a majority has, just as they are here.
   std::uint64_t agreed(const Stream& stream) const;
 
-  // Not once the term is seen to have a replica of an earlier release, which could not check a tag.
-  bool uses_sums(const Term& term) const { return term != without_sums_in_; }
-
  private:
   // What one replica has said of one stream.
   struct Claims {
@@ -43,12 +40,7 @@ class Agreement {
 
   ReplicaState& state_;
   Few<Source, 3> sources_;
-  Term without_sums_in_;
   std::uint64_t rewinds_ = 0;
 };
-
-// A writer of an earlier release relays rows without their sums. Beside each such row this puts one
-// with the store's own sums. The tag then shows which of the two, if either, its sender made.
-void guess_sums(std::vector<Row>& relayed, const Store& store);
 
 }  // namespace freezeframe::protocol

@@ -152,10 +152,6 @@ void Canvass::tell(Report& report) const {
   report.canvassing = !is_complete();
   if (!report.intact || latest_branch() > state_.accepted_term())
     report.branch_elsewhere = latest_branch();
-  // A lost site cannot be upgraded, and a proposer of 0.7.0 heeds only R2.
-  const Hello* proposer = peers_.last_hello(report.term.proposer);
-  if (report.canvassing || (proposer != nullptr && report.branch_elsewhere > proposer->accepted))
-    report.retired_in = std::max(report.retired_in, report.term);
 }
 
 void Canvass::describe(ReplicaStatus& status, Now now) const {

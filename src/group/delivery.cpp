@@ -29,8 +29,8 @@ void Delivery::update_row(Now now) {
   row_.clock = now.wall;
   const bool entering = row_.epoch.term != config.term;
   if (entering) enter_term(config);
-  bool changed = row_.has_sums != agreement_.uses_sums(config.term);
-  row_.has_sums = agreement_.uses_sums(config.term);
+  row_.has_sums = true;
+  bool changed = false;
   for (Row::Entry& entry : row_.entries) {
     // It falls only when a later term has closed the stream. What was said in this one stands.
     const std::uint64_t held = state_.store.held(entry.stream).count;

@@ -25,9 +25,8 @@ bool is_an_uptime(Duration uptime) {
 
 void GroupClock::on_hello(NodeId from, const Hello& hello) {
   Reading& reading = readings_[from];
-  reading.in_hellos = hello.wall.has_value();
   reading.committed = hello.committed;
-  if (hello.wall) hear(from, *hello.wall);
+  if (hello.wall && is_a_time(*hello.wall)) reading.just_heard = hello.wall;
   if (std::exchange(reading.incarnation, hello.incarnation) != hello.incarnation) {
     reading.ceiling.reset();
     reading.ceiling_just_heard.reset();
@@ -46,14 +45,6 @@ void GroupClock::on_hello(NodeId from, const Hello& hello) {
   }
   if (is_a_time(hello.ceiling)) reading.ceiling_just_heard = hello.ceiling;
   if (is_a_time(hello.recalled_ceiling)) reading.recalled_just_heard = hello.recalled_ceiling;
-}
-
-void GroupClock::on_row(NodeId from, const Row& row) {
-  if (!readings_[from].in_hellos) hear(from, row.clock);
-}
-
-void GroupClock::hear(NodeId from, Instant wall) {
-  if (is_a_time(wall)) readings_[from].just_heard = wall;
 }
 
 void GroupClock::on_create(const Create& create) { made_untimed_ = !create.clock; }
@@ -273,8 +264,6 @@ bool GroupClock::is_borne_out(Duration middle, Now now) const {
   };
   if (const auto word = witness()) return is_near(word->offset);
   RARE_PATH("clock: an outage awaits a witness");
-  const Instant time = instant_at(middle, now);
-  if (awaited_ > time - timing::long_wait && awaited_ < time + timing::long_wait) return true;
   const auto latest = witnesses_.latest();
   // A group that no writer uses may hear no client at all.
   if (!latest && of_siblings_ && is_near(*of_siblings_)) return true;

@@ -15,7 +15,6 @@ class GroupClock {
   explicit GroupClock(const ReplicaState& state) : state_(state) {}
 
   void on_hello(NodeId from, const Hello& hello);
-  void on_row(NodeId from, const Row& row);  // A peer of an earlier release tells its clock so.
   void on_create(const Create& create);
   void tell(Hello& hello) const;
 
@@ -28,9 +27,6 @@ class GroupClock {
   void on_time_of_siblings(Instant time, Now now);
   void on_writer_clock(Peer from, StreamId stream, Instant clock);
   void on_disconnect(Peer peer) { witnesses_.forget(peer); }
-
-  // A reader of an earlier release shows no clock, but only the instant that it waits for.
-  void on_awaited(Instant at) { awaited_ = at; }
 
   // Its `now` must have been read after the messages were, or they would raise the ceiling.
   void advance(Now now);
@@ -74,7 +70,6 @@ class GroupClock {
     std::optional<Instant> just_heard;
     std::optional<Duration> offset;
     Uptime at = long_ago;
-    bool in_hellos = false;
     Incarnation incarnation{};
     Term committed;
     std::optional<Instant> ceiling_just_heard;
@@ -93,7 +88,6 @@ class GroupClock {
 
   std::optional<Instant> end_of_leap_second(Now now) const;
   Instant standing_through_a_leap(Now now) const;
-  void hear(NodeId from, Instant wall);
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
   std::vector<Duration> offsets_at_a_start(Now now) const;           // Likewise.
   void inherit();
@@ -126,7 +120,6 @@ class GroupClock {
   Witnesses witnesses_;
   std::optional<Duration> of_siblings_;
   std::set<StreamId> writers_heard_;
-  Instant awaited_ = beginning_of_time;
   Uptime working_since_ = never;
   Uptime middle_since_ = never;  // The middle clock has been near this offset since then.
   Duration middle_{};

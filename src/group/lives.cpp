@@ -59,11 +59,6 @@ void Lives::learn(Peer from, const Message& message) {
   const auto* body = std::get_if<GroupMessage>(&message.body);
   if (body == nullptr || !is_node(from)) return;
   Origin& own = state_.vote.origin;
-  // A peer that has gone back to an earlier release loses the life from its vote, and nothing else.
-  if (message.life == Life{} && is_one_of<Hello>(*body) && contains(own.marked, node_of(from))) {
-    own.marked.erase(std::ranges::find(own.marked, node_of(from)));
-    terms_.save_origin();
-  }
   if (!is_known(message.life)) return;
   if (!is_known(own.life)) {
     if (!vouches(*body) || !(state_.verified || state_.shown_life == no_config_yet)) return;

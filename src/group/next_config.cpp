@@ -74,6 +74,7 @@ bool is_superseded(const Config& base, const Reports& reports) {
   const auto knows_better = [&](const auto& each) {
     const auto& [node, report] = each;
     const bool may_yet_know = report.canvassing && has_a_vote(base, node);  // I6
+    // A replica of release 0.8.0 that is canvassing claims to have retired in this very term.
     const bool has_retired = report.retired_in > base.term &&
                              (report.retired_in != report.term || has_a_vote(base, node));
     return may_yet_know || has_retired || report.branch_elsewhere > base.term;

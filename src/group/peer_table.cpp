@@ -7,6 +7,21 @@
 
 namespace freezeframe::protocol {
 
+// A Wedge of release 0.8.0 looks like one of an earlier release, so only its sender's Hello tells.
+bool PeerTable::keeps_out(NodeId from, const GroupMessage& message) {
+  const FeatureLevel needed = state_.latest() != nullptr ? state_.latest()->level : FeatureLevel{};
+  if (const auto* hello = std::get_if<Hello>(&message)) {
+    if (hello->knows_tolerances) admitted_[from] = hello->incarnation;
+    return !hello->knows_tolerances || hello->level < needed;
+  }
+  const auto* wedge = std::get_if<Wedge>(&message);
+  if (wedge == nullptr) return false;
+  const auto admitted = admitted_.find(from);
+  const bool has_greeted =
+      admitted != admitted_.end() && admitted->second == wedge->term.incarnation;
+  return wedge->level < needed || (wedge->level == FeatureLevel::release_0_8 && !has_greeted);
+}
+
 // T9. To name a dead process for a stray Hello would cost the live one its vote. So another takes
 // the place of a named one only by going on greeting, while that one does not.
 bool PeerTable::may_be_a_stray(NodeId from, Entry& peer, Incarnation incarnation, Now now) const {
@@ -108,10 +123,9 @@ Hello PeerTable::own_hello() const {
               state_.intact(),
               false,
               proposes ? Term{} : state_.vote.promised};
-  hello.knows_side_streams = true;
-  hello.knows_wide_rows = true;
-  hello.knows_given_way = true;
-  hello.knows_tolerances = true;
+  // Release 0.8.0 reads these.
+  hello.knows_side_streams = hello.knows_wide_rows = true;
+  hello.knows_given_way = hello.knows_tolerances = true;
   hello.level = own_level;
   hello.row_key = state_.row_key;
   hello.settings_version = state_.latest() != nullptr ? state_.latest()->settings.version : 0;
@@ -207,18 +221,11 @@ Nodes PeerTable::upgraded() const {
   return nodes;
 }
 
-Nodes PeerTable::know_wide_rows() const { return those_that(&Hello::knows_wide_rows); }
-
-Nodes PeerTable::know_given_way() const { return those_that(&Hello::knows_given_way); }
-
-Nodes PeerTable::know_tolerances() const { return those_that(&Hello::knows_tolerances); }
-
-Nodes PeerTable::those_that(bool Hello::*know) const {
+// The commands of release 0.8.0 use some features only if these lists have every replica.
+void PeerTable::describe(ReplicaStatus& status) const {
   Nodes nodes{state_.self};
-  for (const auto& [node, peer] : entries_) {
-    if (peer.hello.*know) nodes.push_back(node);
-  }
-  return nodes;
+  for (const auto& [node, incarnation] : admitted_) nodes.push_back(node);
+  status.know_wide_rows = status.know_given_way = status.know_tolerances = nodes;
 }
 
 bool PeerTable::has_stranger(const Config& config, Now now) const {
@@ -250,11 +257,10 @@ std::optional<Name> PeerTable::keeper_of_farewell(Now now) const {
   std::tuple best(false, false, false, long_ago);
   const Epoch* epoch = state_.rows.latest_epoch();
   for (const auto& [node, peer] : entries_) {
-    // One that gives no branch is of an earlier release.
     const std::tuple rank(!peer.cut_off, !contains(peer.hello.unheard, state_.self),
                           epoch != nullptr && contains(epoch->view.members, node), peer.heard_at);
-    if (!peer.hello.verified || !peer.hello.branch || rank <= best ||
-        peer.hello_at <= now.steady - timing::presence || !may_propose(*state_.latest(), node)) {
+    if (!peer.hello.verified || rank <= best || peer.hello_at <= now.steady - timing::presence ||
+        !may_propose(*state_.latest(), node)) {
       continue;
     }
     keeper = {node, peer.hello.incarnation};

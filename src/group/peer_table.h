@@ -18,6 +18,10 @@ class PeerTable {
   PeerTable(const ReplicaState& state, const Silence& silence, const GroupClock& clock)
       : state_(state), silence_(silence), clock_(clock) {}
 
+  // U1, U2. Whether to ignore the message, because its sender's release is too old. Such a peer
+  // would drop what it does not know from any config, so it gets no name, config or promise.
+  bool keeps_out(NodeId from, const GroupMessage& message);
+
   void on_hello(NodeId from, const Hello& hello, Now now);
   void answer(NodeId from, const Hello& hello) const;
   void on_clock(NodeId from, Instant clock, Now now);
@@ -53,9 +57,7 @@ class PeerTable {
   // T1: the latest incarnation known of each replica.
   Names names() const;
   Nodes upgraded() const;  // Of those incarnations.
-  Nodes know_wide_rows() const;
-  Nodes know_given_way() const;
-  Nodes know_tolerances() const;
+  void describe(ReplicaStatus& status) const;
 
   // Whether a replica that is up cannot take part in the config, which does not name its
   // incarnation or lies beneath its promise (T8).
@@ -114,12 +116,12 @@ class PeerTable {
 
   bool may_be_a_stray(NodeId from, Entry& peer, Incarnation incarnation, Now now) const;
   Incarnation name_for(NodeId node, const Entry& peer) const;
-  Nodes those_that(bool Hello::*know) const;
 
   const ReplicaState& state_;
   const Silence& silence_;
   const GroupClock& clock_;
   FewByKey<NodeId, Entry, 2> entries_;
+  FewByKey<NodeId, Incarnation, 2> admitted_;  // The last to greet as release 0.8.0 or later.
   Distance distance_{state_};
   Nodes unheard_;
   Nodes rumoured_;

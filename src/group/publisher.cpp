@@ -81,7 +81,7 @@ void Publisher::follow(Peer writer, const Append& append, Now now) {
   }
   if (append.batch.side) return;
   known->has_its_acks = append.ack_can_wait;
-  known->takes_only_own = append.takes_only_own;
+  known->has_sent_a_batch = true;
   known->sealed_ahead = append.sealed_ahead;
 }
 
@@ -107,7 +107,7 @@ std::optional<Peer> Publisher::writer_of(StreamId stream) const {
 
 // One that asks for another's sensor watches that one's count.
 bool Publisher::is_told_only_own(const Writer* writer, StreamId stream, Now now) const {
-  return writer != nullptr && writer->takes_only_own && stream != StreamId{} &&
+  return writer != nullptr && writer->has_sent_a_batch && stream != StreamId{} &&
          (writer->main.stream == stream || writer->side.stream == stream) &&
          delivery_.row()->epoch == epoch_told_ &&
          delivery_.row()->entries.size() > entries_told_max && has_relay() &&

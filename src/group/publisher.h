@@ -73,7 +73,7 @@ class Publisher {
     Need needs_config = Need::none;
     Term config_sent;
     Uptime config_sent_at = long_ago;
-    bool takes_only_own = false;
+    bool has_sent_a_batch = false;  // In its main stream.
     bool sealed_ahead = false;
     bool has_its_acks = false;   // As of its last batch, whose own can wait.
     Uptime asked_at = long_ago;  // For a stream or a sensor.

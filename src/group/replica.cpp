@@ -268,18 +268,8 @@ void Replica::on_congestion(const Congestion& congestion, Now now) {
     silence_.on_batch(open->id, Silence::Sign::alive);
 }
 
-// U1. Such a peer would drop what it does not know from any config, so it gets no name, no config
-// and no promise.
-bool Replica::is_from_outdated_peer(const GroupMessage& message) const {
-  const FeatureLevel needed = state_.latest() != nullptr ? state_.latest()->level : FeatureLevel{};
-  if (const auto* hello = std::get_if<Hello>(&message))
-    return !hello->knows_tolerances || hello->level < needed;
-  const auto* wedge = std::get_if<Wedge>(&message);
-  return wedge != nullptr && (!wedge->knows_side_streams || wedge->level < needed);
-}
-
 void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
-  if (is_from_outdated_peer(message)) return;
+  if (peers_.keeps_out(from, message)) return;
   if (const auto* hello = std::get_if<Hello>(&message); hello != nullptr && hello->has_left) {
     spans_.on_leavers_hello(from, *hello, now);
     return peers_.answer(from, *hello);
@@ -289,7 +279,6 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                  [&](RowUpdate& update) {
                    delivery_.on_row(update.row);
                    peers_.on_clock(from, update.row.clock, now);
-                   if (update.row.from == from) clock_.on_row(from, update.row);
                    if (update.answer_wanted) publisher_.on_row_wanted(from, now);
                  },
                  [&](Hello& hello) {
@@ -326,8 +315,7 @@ void Replica::on_message_while_stopped(Peer from, const GroupMessage& message) {
 }
 
 void Replica::on_read(Peer from, const Read& read) {
-  if (read.clock) return clock_.on_client_clock(from, *read.clock);
-  if (const Instant at = instant_needed(read.query); at > frontier()) clock_.on_awaited(at);
+  if (read.clock) clock_.on_client_clock(from, *read.clock);
 }
 
 void Replica::on_disconnect(Peer peer) {
@@ -491,9 +479,7 @@ ReplicaStatus Replica::status(Now now) const {
   status.keeping = state_.store.keeping();
   status.intact = state_.intact();
   status.final_through = state_.store.final_through();
-  status.know_wide_rows = peers_.know_wide_rows();
-  status.know_given_way = peers_.know_given_way();
-  status.know_tolerances = peers_.know_tolerances();
+  peers_.describe(status);
   status.uptime = now.steady - state_.started_at;
   status.life = state_.vote.origin.life;
   status.branch = state_.vote.origin.branch;

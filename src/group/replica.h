@@ -117,7 +117,6 @@ class Replica final : public Standing {
 
  private:
   void on_client_message(Peer from, GroupMessage& message, Now now);
-  bool is_from_outdated_peer(const GroupMessage& message) const;
   void on_peer_message(NodeId from, GroupMessage& message, Now now);
   void on_message_while_stopped(Peer from, const GroupMessage& message);
   void greet_successors(const Nodes& roster) const;

@@ -11,16 +11,6 @@
 #include "base/codec.h"
 
 namespace freezeframe::protocol {
-namespace {
-
-// An entry as a release with no sums has it.
-struct Counts {
-  StreamId stream{};
-  std::uint64_t mark = 0;
-  std::uint64_t held = 0;
-};
-
-}  // namespace
 
 // SHA-256 of the key and the row. So little of it is shown that it cannot be extended.
 RowTag tag_of(const Row& row, GroupId group, const RowKey& key) {
@@ -32,14 +22,7 @@ RowTag tag_of(const Row& row, GroupId group, const RowKey& key) {
   writer.put(group);
   writer.put(row.from);
   writer.put(row.epoch);
-  if (row.has_sums) {
-    writer.put(row.entries);
-  } else {
-    std::vector<Counts> counts;
-    for (const Row::Entry& entry : row.entries)
-      counts.push_back({entry.stream, entry.mark, entry.held});
-    writer.put(counts);
-  }
+  writer.put(row.entries);
   writer.put(row.sealed);
   writer.put(row.any_two);
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};

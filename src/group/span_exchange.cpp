@@ -22,14 +22,8 @@ struct Surplus {
   Spans all() const { return either(records, late_view); }
 };
 
-// An earlier release says only what it lacks of the holds, and where its horizon is.
 Inventory inventory_in(const Hello& hello) {
-  const Keeping keeping = hello.keeping.value_or(Keeping());
-  if (keeping.inventory) return *keeping.inventory;
-  Spans lacking = keeping.lacking;
-  if (keeping.short_until > beginning_of_time)
-    lacking = either(lacking, {{beginning_of_time, keeping.short_until}});
-  return {.without_records = lacking, .without_late_view = lacking};
+  return hello.keeping ? hello.keeping->inventory.value_or(Inventory()) : Inventory();
 }
 
 // A span that has outlived the retention by either's count is left out, unless it is held.
@@ -52,9 +46,7 @@ Surplus surplus_of(const Hello& giver, const Hello& taker, const Config& config)
 Spans spans_to_fetch(const Hello& giver, const Hello& taker, bool taker_is_new,
                      const Config& config) {
   Spans spans = surplus_of(giver, taker, config).all();
-  const bool can_take_all = taker.keeping && taker.keeping->inventory;
-  if (spans.empty() || giver.has_left ||
-      (taker_is_new && can_take_all && giver.verified && !giver.full)) {
+  if (spans.empty() || giver.has_left || (taker_is_new && giver.verified && !giver.full)) {
     return spans;
   }
   return common(spans, storage::merged(config.settings.holds));
@@ -67,7 +59,7 @@ std::uint64_t settings_of(const Hello& hello) {
 }  // namespace
 
 // A peer that stays counts for the holds while it is down, since it may have the only copy. One
-// whose disk is not intact does not, and one of an earlier release cannot tell.
+// whose disk is not intact does not.
 bool may_lack_a_span(const ReplicaState& state, const PeerTable& peers, NodeId node,
                      const Config& config, Now now) {
   const Hello own = peers.own_hello();

@@ -131,7 +131,7 @@ void ReplicaStore::add_moves(Base& next) const {
 }
 
 void ReplicaStore::confirm_moves(const std::vector<MovedSensor>& real, Instant before) {
-  // A replica of 0.6.0 gives no `last`.
+  // A base that 0.6.0 stored has no `last`.
   const auto identity = [](const MovedSensor& move) {
     return std::tuple(move.sensor, move.group, move.after);
   };

@@ -5,7 +5,6 @@
 
 #include "admin/admin.h"
 #include "admin/audit.h"
-#include "admin/releases.h"
 #include "base/fail.h"
 #include "client/moved_sensors.h"
 #include "formats/rates.h"
@@ -92,20 +91,13 @@ Result<> check_units_are_known(const Recording& recording, const Sensor& sensor)
   return {};
 }
 
-// Which of the newer keys every replica knows of (wire/amendment_keys.h).
-struct RowKeys {
-  bool wide = false;
-  bool across_groups = false;
-  bool tolerances = false;
-};
-
 // One recording on its way to the late log.
 struct Cursor {
   const Recording* recording = nullptr;
   const Sensor* sensor = nullptr;
   std::vector<bool> stored;  // For each row, whether it is left out.
   GroupId group{};
-  RowKeys known;
+  bool wide = true;  // Its rows also give way to records with corrected stamps.
   RowsByTime by_time{*recording};
   std::size_t row = 0;
   FileClock clock;
@@ -127,10 +119,10 @@ struct Cursor {
     const bool leap = (recording->flags_of(row) & flag::leap_second) != 0;
     const Duration apart =
         Duration(by_time.sharing_before(row)) + (leap ? same_report_within / 2 : 0ns);
-    Key key = amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart,
-                            known.wide);
-    if (known.tolerances && apart == 0ns) key = with_tolerance(key, tolerance());
-    return known.across_groups ? across_groups(key) : key;
+    Key key =
+        amendment_key(sensor->id, Instant(recording->times[row].time_since_epoch()) + apart, wide);
+    if (apart == 0ns) key = with_tolerance(key, tolerance());
+    return across_groups(key);
   }
 
   void take_turn(BatchContent& content) {
@@ -152,8 +144,8 @@ struct Cursor {
 class Amendment {
  public:
   Amendment(const std::vector<ImportSource>& sources, const ImportOptions& options, Admin& admin,
-            Reader& reader, RowKeys row_keys)
-      : sources_(sources), options_(options), admin_(admin), reader_(reader), row_keys_(row_keys) {}
+            Reader& reader)
+      : sources_(sources), options_(options), admin_(admin), reader_(reader) {}
 
   Result<ImportReport> run() {
     Duration longest_delay = TRY(greatest_ever("lateness", dataset().longest_lateness()));
@@ -523,7 +515,7 @@ class Amendment {
     cursor.stored = std::move(rows->left_out);
     // A wide key would let a row give way to the record that has its time, which is another report.
     if (options_.true_times && TRY(is_off_by_a_report(recording, *cursor.sensor)))
-      cursor.known.wide = false;
+      cursor.wide = false;
     report_.already_saved += rows->found;
     report_.unseen += rows->unseen;
     if (rows->differing > 0) {
@@ -576,7 +568,7 @@ class Amendment {
       const GroupId group = move != moved.end() ? move->second : sensor->home();
       if (catalog_->find(group) == nullptr)
         return fail(ErrorCode::unavailable, "the catalogue lacks group {}", raw(group));
-      TRY(mark_stored(cursors.emplace_back(Cursor{&recording, sensor, {}, group, row_keys_})));
+      TRY(mark_stored(cursors.emplace_back(Cursor{&recording, sensor, {}, group})));
       for (const std::size_t earlier : cursors_of[sensor->id])
         mark_shared(cursors[earlier], cursors.back());
       cursors_of[sensor->id].push_back(cursors.size() - 1);
@@ -612,7 +604,6 @@ class Amendment {
   const ImportOptions& options_;
   Admin& admin_;
   Reader& reader_;
-  const RowKeys row_keys_;
   CatalogPtr catalog_ = admin_.cached();
   const CatalogPtr first_catalog_ = catalog_;
   CapturedNames names_{first_catalog_->find(options_.dataset)};
@@ -641,13 +632,8 @@ Result<ImportReport> amend_dataset(const std::string& cluster_file,
                 "'{}' is an archive, and only a live dataset can be amended: use --dataset",
                 options.dataset);
   }
-  const Dataset& dataset = *catalog->find(options.dataset);
-  const ClusterStatus status = admin->status();
-  const RowKeys row_keys{TRY(all_know_wide_rows(*catalog, dataset, status)),
-                         all_know(&ReplicaStatus::know_given_way, *catalog, dataset, status),
-                         all_know(&ReplicaStatus::know_tolerances, *catalog, dataset, status)};
   const auto reader = TRY(Reader::connect(cluster_file, options.dataset));
-  return Amendment(sources, options, *admin, *reader, row_keys).run();
+  return Amendment(sources, options, *admin, *reader).run();
 }
 
 }  // namespace freezeframe

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "admin/admin.h"
-#include "admin/releases.h"
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "directory/names.h"
@@ -395,13 +394,6 @@ class Import {
     return note.imports.empty() ? Result<>() : send();
   }
 
-  // A file that comes later may have another scale, and a node of 0.6.0 knows no counts.
-  bool may_use_counts() {
-    if (!may_use_counts_)
-      may_use_counts_ = !options_.keep_open && check_upgraded_to({0, 7}, admin_.status());
-    return *may_use_counts_;
-  }
-
   // Several inputs may hold rows of one sensor, whose channels must then suit them all.
   Result<std::size_t> merge_sensor(const Recording& recording, const Dataset* existing) {
     const SensorSpec& given = recording.sensor;
@@ -410,7 +402,8 @@ class Import {
     if (added) {
       sensors_.push_back(given);
       sensors_.back().recordings.clear();
-      if (!recording.as_counts.empty() && may_use_counts())
+      // A file that comes later may have another scale.
+      if (!recording.as_counts.empty() && !options_.keep_open)
         sensors_.back().channels = narrowest_channels(recording);
       imports_.emplace_back();
       if (registered != nullptr) {
@@ -520,7 +513,6 @@ class Import {
   const std::vector<ImportSource>& sources_;
   const ImportOptions& options_;
   Admin& admin_;
-  std::optional<bool> may_use_counts_;
   CapturedNames names_;
   HeardSpans heard_;
   std::vector<Input> inputs_;

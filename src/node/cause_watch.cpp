@@ -110,7 +110,7 @@ void CauseWatch::await(Peer from, const AwaitCauses& request, Now now) {
     }
     if (repeated && awaited.searched && scans_under_way_ == 0) {
       CauseNews::Missing& said = news.missing.emplace_back(missing(cause.key, now));
-      // An asker of any release then waits for that writer's word.
+      // The asker then waits for that writer's word.
       said.writer_answers = may_get_a_writer(cause.key, awaited, now) || said.writer_answers;
       said.term = context_.replica.current()->term;
       // Even if it has come back, since the asker's catalogue may show none of this.
@@ -157,7 +157,7 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
             context_.history.held(writer->id).seal,
             writer->id,
             {},
-            writer->answers_for_causes};
+            true};
   }
   // An archive delivers only when it is written to, so there is nothing but time to go by.
   if (!live) {

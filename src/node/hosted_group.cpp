@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/fail.h"
 #include "base/overloaded.h"
+#include "base/version.h"
 #include "directory/directory_service.h"
 #include "history/base.h"
 #include "log/recovery.h"
@@ -238,8 +239,12 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
   if (dropped_) return answer_as_dropped(from, message);
   if (!parts_) return;
   if (may_rest() && rest_.is_news(from, message, now)) wake(now);
-  if (auto* append = std::get_if<Append>(&message))
-    protocol::guess_sums(append->rows, parts_->replica.state().store);
+  // U2. Such a writer would misread the rows, and could take a batch for saved too soon.
+  if (const auto* append = std::get_if<Append>(&message);
+      append != nullptr && !append->takes_only_own) {
+    const Refused refused{append->batch.stream, too_old_error("writer")};
+    return host_.network.send(from, {group_, GroupMessage(refused), life_});
+  }
   if (const auto* amend = std::get_if<Amend>(&message); amend != nullptr && amend->trust_disks) {
     if (const protocol::CrashNote* note = parts_->replica.note_before_force())
       put_crash_note(*note);

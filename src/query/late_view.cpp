@@ -161,8 +161,7 @@ Result<QueryAnswer> find_rivalled(Sources& sources, BatchReader& reader,
   const std::vector<std::uint32_t> standing =
       TRY(LateLog(sources, sources.tree, reader).rows_that_stand(rows, all, *query.revision));
   QueryAnswer answer{.body = PictureAnswer{SharedBytes(encoded(Records()))},
-                     .revision = query.revision,
-                     .knows_given_way = true};
+                     .revision = query.revision};
   std::ranges::set_difference(all, standing, std::back_inserter(answer.rivalled));
   return answer;
 }

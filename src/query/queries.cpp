@@ -66,11 +66,7 @@ Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Qu
     return find_rivalled(sources, reader, *picture);
   if (const auto* given_way = given_way_of(query)) sources.given_way = *given_way;
   const auto answer_it = [&](const auto& kind) { return answer(sources, reader, kind); };
-  QueryAnswer whole{.body = TRY(std::visit(answer_it, query)),
-                    .revision = revision_of(query),
-                    .follows_plan = true,
-                    .knows_given_way = true,
-                    .judges_channels = true};
+  QueryAnswer whole{.body = TRY(std::visit(answer_it, query)), .revision = revision_of(query)};
   if (const auto* range = std::get_if<RangeQuery>(&query);
       range == nullptr || !picks_as_it_reads(sources, *range))
     TRY(keep_picked_channels(whole.body, channels_of(query)));
@@ -390,7 +386,10 @@ void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
       [narrowed, page_end, held, moves = moves_for(*shared)](Sources& sources,
                                                              BatchReader& reader) {
         Result<QueryAnswer> whole = whole_answer(sources, reader, *narrowed, page_end);
-        if (whole) std::tie(whole->moves, whole->batches_held) = std::tie(moves, held);
+        if (!whole) return whole;
+        std::tie(whole->moves, whole->batches_held) = std::tie(moves, held);
+        // A reader of release 0.8.0 refuses some answers that lack these.
+        whole->follows_plan = whole->knows_given_way = whole->judges_channels = true;
         return whole;
       },
       [this, shared, urgent](Done<QueryAnswer> done) {

@@ -20,37 +20,6 @@ bool is_of_final_view(const Query& query) {
   return !revision_of(query) && !std::holds_alternative<LateQuery>(query);
 }
 
-// Thresholds alone do not: without them a range only has more records.
-bool needs_plan(const Query& query) {
-  const auto* picture = std::get_if<PictureQuery>(&query);
-  const auto picks = [](const ChannelRun& run) { return !run.picks.empty(); };
-  return std::ranges::any_of(channels_of(query), picks) ||
-         (picture != nullptr && !picture->omissions.empty());
-}
-
-bool needs_judging(const Query& query, const QueryAnswer& answer) {
-  const auto* summary = std::get_if<SummaryAnswer>(&answer.body);
-  if (summary == nullptr) {
-    return std::ranges::any_of(channels_of(query), [](const ChannelRun& run) {
-      return std::ranges::any_of(run.thresholds,
-                                 [](const auto& each) { return each.quality.has_value(); });
-    });
-  }
-  return std::ranges::any_of(summary->sensors, [&](const SensorSummary& each) {
-    const bool has_bad = std::ranges::count(each.bad, 0) < std::ssize(each.bad);
-    return std::ranges::any_of(
-        run_for(channels_of(query), each.sensor).picks,
-        [&](const PickedChannel& pick) { return pick.scaled_angle || (pick.quality && has_bad); });
-  });
-}
-
-// A replica ignores the fields that it does not know.
-bool is_understood(const Query& query, const QueryAnswer& answer) {
-  return (answer.follows_plan || !needs_plan(query)) && (answer.revision || !revision_of(query)) &&
-         (answer.knows_given_way || !tells_of_rivals(query)) &&
-         (answer.judges_channels || !needs_judging(query, answer));
-}
-
 }  // namespace
 
 GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link,
@@ -81,9 +50,6 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   leg.refusal.reset();
   const bool has_tried = leg.working_since != never;
   if (reply.outcome != Outcome::working) leg.working_since = leg.stalled_at = never;
-  if (reply.answer && !is_understood(question_.query, *reply.answer)) {
-    reply = {.error = Error{ErrorCode::unavailable, "its release is too old for this read"}};
-  }
 
   if (reply.outcome == Outcome::parked || reply.outcome == Outcome::working) {
     if (leg.state == Leg::State::replied) return;
@@ -112,12 +78,10 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   }
 }
 
-// An earlier release says nothing of its progress, and is believed.
 void GroupRead::on_working(Leg& leg, const ReadReply& reply, Now now) {
   promised_ = true;
   leg.working_since = std::min(leg.working_since, now.steady);
-  if (std::exchange(leg.progress, reply.progress) != reply.progress || !reply.progress ||
-      leg.stalled_at == never) {
+  if (std::exchange(leg.progress, reply.progress) != reply.progress || leg.stalled_at == never) {
     leg.stalled_at = now.steady + timing::stalled_after;
   }
   if (now.steady < leg.stalled_at) last_progress_ = now.steady;
@@ -334,7 +298,7 @@ bool GroupRead::fast_path_failed(Now now) {
                  now);
 }
 
-// By a replica that is between terms, or too old to know of V5.
+// By a replica that is between terms.
 bool GroupRead::eviction_declined() const {
   return wanted_ && std::ranges::any_of(legs_, [this](const Leg& leg) {
            const Row* row = link_.rows().latest_row(leg.node);

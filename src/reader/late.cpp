@@ -6,10 +6,8 @@
 
 namespace freezeframe::reads {
 
-// The page is what a replica of an earlier release gives instead, so it is kept small.
 LateQuery revision_query(Instant to, Selection sensors) {
-  return {{.from = to, .to = to, .sensors = std::move(sensors), .records_max = 1},
-          LateQuery::Want::revision};
+  return {{.from = to, .to = to, .sensors = std::move(sensors)}, LateQuery::Want::revision};
 }
 
 void find_revision(Gatherer& gatherer, Instant to, Selection sensors, const ReadTerms& terms,

@@ -69,12 +69,7 @@ void RowTable::Page::sum_up() {
   }
 }
 
-bool RowTable::all_read_sheets(const Nodes& replicas) const {
-  return std::ranges::all_of(replicas, [this](NodeId node) { return contains(with_sums_, node); });
-}
-
 void RowTable::add(const Row& row) {
-  if (row.has_sums && !contains(with_sums_, row.from)) with_sums_.push_back(row.from);
   auto page = std::ranges::lower_bound(pages_, row.epoch, std::less(), &Page::epoch);
   if (page == pages_.end() || page->epoch != row.epoch) page = pages_.insert(page, {row.epoch});
   if (!page->rows.empty() && !same_streams(page->rows.front(), row)) return;

@@ -34,9 +34,6 @@ class RowTable {
   const Epoch* latest_epoch() const;
   const Row* latest_row(NodeId node) const;
 
-  // Whether each has shown that it reads sheets. They came with the same release as sums.
-  bool all_read_sheets(const Nodes& replicas) const;
-
  private:
   // An epoch's last rows may arrive after the next has begun. Losing them costs time, never safety.
   static constexpr std::size_t pages_max = 4;
@@ -59,7 +56,6 @@ class RowTable {
   Value on_any_two(const Term& term, Value none, Measure measure) const;
 
   Few<Page, pages_max + 1> pages_;  // By epoch.
-  Nodes with_sums_;
 };
 
 }  // namespace freezeframe

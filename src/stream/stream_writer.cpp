@@ -136,7 +136,6 @@ Open StreamWriter::opening() const {
 
 void StreamWriter::send(Instant seal, Body body, Now now, Duration age) {
   CHECK(state_ == State::open && !finishing_, "a batch needs an open stream");
-  if (!all_read_sheets()) body = with_a_table(std::move(body));
   const Batch& batch = unacked_.emplace_back(
       make_batch(stream_, sent_.count + 1, seal, std::move(body), open_.side));
   dropped_.push_back(false);
@@ -322,11 +321,6 @@ std::uint64_t StreamWriter::held_by_members() const {
 Instant StreamWriter::stable() const {
   const Instant stable = rows_.stable(config_->term);
   return own_counts_ ? std::max(stable, own_counts_->stable(config_->term)) : stable;
-}
-
-bool StreamWriter::all_read_sheets() const {
-  return rows_.all_read_sheets(replicas_) ||
-         (own_counts_ && own_counts_->all_read_sheets(replicas_));
 }
 
 // W2. A count that is acked already proves nothing new.

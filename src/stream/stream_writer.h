@@ -170,7 +170,6 @@ class StreamWriter {
   void on_row(NodeId from, const RowUpdate& update, Now now);
   void keep_row(const RowUpdate& update);
   std::uint64_t held_by_members() const;
-  bool all_read_sheets() const;
   bool is_as_sent(std::uint64_t count, RunningSum sum) const;
   bool is_as_sent(const Row& row) const;
   void on_committed(NodeId from, const Config& config, Now now);

@@ -30,7 +30,7 @@ constexpr bool gives_way(const Key& key) {
 }
 
 // The upper half of those also gives way to a record whose stamp a correction has moved. Up to
-// 0.4.0 none did, so only a group in which every replica knows of them may be given these keys.
+// 0.4.0 none did.
 constexpr std::uint64_t wide_seq_min = amendment_seq_min + (std::uint64_t{1} << 61);
 
 constexpr bool gives_way_widely(const Key& key) {
@@ -38,7 +38,7 @@ constexpr bool gives_way_widely(const Key& key) {
 }
 
 // Those with this bit also give way to a record in another group (reader/given_way.h). Up to 0.6.0
-// none did, so only a dataset whose every replica knows of them may be given these keys.
+// none did.
 constexpr std::uint64_t across_groups_bit = std::uint64_t{1} << 60;
 
 constexpr bool gives_way_across_groups(const Key& key) {
@@ -61,8 +61,7 @@ constexpr Key amendment_key(SensorId sensor, Instant time, bool wide = false) {
 }
 
 // A row whose wide key is N ns short of its time gives way to a record that is further from it, by
-// N squared of these. Up to 0.7.0 no key was short, so only a dataset whose every replica knows of
-// such keys may be given them.
+// N squared of these. Up to 0.7.0 no key was short.
 constexpr Duration tolerance_unit{50};
 constexpr std::int64_t key_short_max = 999;
 constexpr Duration tolerance_max =

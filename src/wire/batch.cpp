@@ -46,15 +46,6 @@ Body encode_body(const BatchContent& content, std::vector<std::uint32_t>* order)
   return encode_body(writer, content);
 }
 
-Body with_a_table(Body body) {
-  const Result<BodyParts> parts = split_body(body.bytes.span());
-  if (!parts || !parts->in_sheets) return body;
-  BatchContent content;
-  CHECK(decode_body(body.bytes, content), "a body that was encoded here decodes");
-  body.bytes = join_body({false, encoded(content.saved), parts->rest});
-  return body;
-}
-
 Batch make_batch(StreamId stream, std::uint64_t number, Instant seal, Body body, bool side) {
   Batch batch{stream, number, seal, body.least, body.greatest, 0, std::move(body.bytes), side};
   batch.checksum = checksum_of(batch);

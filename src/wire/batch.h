@@ -86,9 +86,6 @@ Body encode_body(SheetWriter& saved, const BatchContent& rest);
 // row of `content.saved` for each of them.
 Body encode_body(const BatchContent& content, std::vector<std::uint32_t>* order = nullptr);
 
-// The same body, as 0.6.0 reads it.
-Body with_a_table(Body body);
-
 Batch make_batch(StreamId stream, std::uint64_t number, Instant seal, Body body, bool side = false);
 Batch encode_batch(StreamId stream, std::uint64_t number, Instant seal, const BatchContent& content,
                    bool side = false);

@@ -28,7 +28,7 @@ struct AskChunk {
       false;                // It will fetch nothing above the base, so that need not stay put.
   Bytes ref;                // The FileRef, by which the peer can find the file in its tier.
   std::uint8_t chunks = 1;  // It would take so many in one answer.
-  bool knows_held_rollups = false;  // For a backup.
+  bool knows_held_rollups = false;  // A backup must set it (U2).
 };
 
 // What a replica asks its peers while it is in doubt, and what they answer.
@@ -38,7 +38,7 @@ struct PeerFacts {
   Instant rollups_whole_from = end_of_time;  // As in its base.
 };
 
-// No AskChunk has this serial, so release 0.7.0 ignores such a chunk with no warning.
+// No AskChunk has this serial.
 constexpr std::uint64_t unasked_serial = UINT64_MAX;
 
 struct FileChunk {

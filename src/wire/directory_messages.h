@@ -217,7 +217,7 @@ struct NoteFirings {
   Burst burst;
   std::vector<Progress> progress;
   // In place of `trigger`, for the firings of one class while another is yet to be checked. They
-  // are no progress. 0.7.0 ignores such a note.
+  // are no progress.
   std::uint32_t ahead_of = 0;
 };
 
@@ -301,8 +301,8 @@ struct AskChange {
   Author author;
   // The asker's own dataset. Once that is dropped, its name may be another's.
   std::optional<Followed> followed;
-  // If true, no copy of it is to take effect any more, unless one has. An earlier client cannot
-  // say.
+  // If true, no copy of it is to take effect any more, unless one has. Only a client before 0.8.0
+  // leaves it out.
   std::optional<bool> withdrawn;
 };
 
@@ -312,7 +312,7 @@ struct Changed {
   std::uint64_t version = 0;
 
   enum class Trace : std::uint8_t {
-    entry,      // An earlier release says this in any case.
+    entry,
     none,       // It changed nothing, so another copy of it would be judged afresh.
     withdrawn,  // It never takes effect.
   };
@@ -360,7 +360,7 @@ struct StillWriting {
   bool passed_on = false;  // By the other replica that is not the writer.
 };
 struct Following {
-  bool takes_detours = false;  // A release up to 0.7.0 does not.
+  bool takes_detours = false;  // Always set, for release 0.8.0.
 };
 
 // Between the writer and another replica: a whole message for a peer that the writer cannot reach,

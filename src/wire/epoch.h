@@ -20,7 +20,7 @@ enum class Incarnation : std::uint64_t {};
 // Drawn at random for each opening of a stream.
 enum class Nonce : std::uint64_t {};
 
-// D10. A writer's process, as the node that it has dialled names it. Zero for an earlier release.
+// D10. A writer's process, as the node that it has dialled names it.
 enum class WriterId : std::uint64_t {};
 
 // A writer's place in a group, usually a hash of its name. It has at most one open stream.
@@ -119,7 +119,7 @@ struct Stream {
   LastBatches reported;                // W4. Only in the config of a Report: what its sender holds.
   std::vector<SensorId> found_absent;  // Sorted. A script's claims that ended an absence.
 
-  bool takes_from(WriterId sender) const { return writer == WriterId{} || writer == sender; }
+  bool takes_from(WriterId sender) const { return writer == sender; }
   bool holds_frontier() const { return !closed && !side; }
   bool writer_holds_frontier() const { return holds_frontier() && slot != clock_slot; }
 };
@@ -245,7 +245,7 @@ struct Row {
   Instant clock;          // The sender's wall clock.
   bool any_two = false;   // The rows of any two replicas deliver in this term (D8).
   RowTag tag{};           // Shows its sender's peers that a relay has not changed it (D9).
-  bool has_sums = false;  // The entries' sums count, and the tag covers them.
+  bool has_sums = false;  // Always set, for release 0.8.0.
 
   std::uint64_t held(StreamId stream) const;  // Zero if that stream has no entry.
 };

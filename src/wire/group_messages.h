@@ -26,7 +26,7 @@ struct Open {
   Instant hears_from = beginning_of_time;
   bool side = false;                // Only for a config that `has_side_streams`.
   Nonce with_side{};                // Of a side stream to open in the same term, if the group can.
-  bool answers_for_causes = false;  // The writer says whether it holds one, if asked.
+  bool answers_for_causes = false;  // Always set, for release 0.8.0.
   std::uint64_t run = 0;            // Higher for a later run of the slot. Zero if it is not known.
   WriterId writer{};                // The node fills it in.
   bool of_a_rival = false;          // L5. This side stream logs sensors that another slot writes.
@@ -58,7 +58,7 @@ struct Append {
   Instant sent_at = end_of_time;
   bool deaf = false;            // It has heard none of the roster for `deaf_after`.
   WriterId writer{};            // The node fills it in.
-  bool takes_only_own = false;  // Its writer understands a RowUpdate with `only_own`.
+  bool takes_only_own = false;  // Always set. Without it the batch is refused (U2).
   bool sealed_ahead = false;    // Until its next batch, it need not be told what is awaited.
   bool ack_can_wait = false;    // That of a later batch will do.
 };
@@ -119,7 +119,7 @@ struct Keeping {
   // Its horizon, less the length of any older spans that it has beside its holds, while that is
   // past what the retention would now let go.
   Instant short_until = beginning_of_time;
-  std::optional<Inventory> inventory;  // A release up to 0.6.0 gives none.
+  std::optional<Inventory> inventory;  // Always given.
 };
 
 // What a peer's monotonic clock has at least come to, by its last Hello.
@@ -167,6 +167,7 @@ struct Sounding {
   std::optional<UptimeEcho> echo;  // The receiver's last, plus the time since that came.
 };
 
+// Each `knows_` flag is always set, for release 0.8.0.
 struct Hello {
   Incarnation incarnation{};
   Term committed;  // The latest term that the sender knows to be committed.
@@ -186,17 +187,17 @@ struct Hello {
   bool full = false;           // Its disk has no room for more records.
   std::optional<Term> branch;  // As in a Report.
   Term accepted;
-  bool knows_wide_rows = false;    // See `gives_way_widely`.
+  bool knows_wide_rows = false;
   std::optional<Duration> uptime;  // As `wall` was read, and so are the echoes.
   std::vector<UptimeEcho> echoes;
   std::vector<GraceExtension> grace_extensions;
   Instant recalled_ceiling = beginning_of_time;  // If it has none: as an earlier process left it.
-  bool knows_given_way = false;                  // See `gives_way_across_groups`.
+  bool knows_given_way = false;
   bool has_left = false;  // R3. It is in no roster, and only offers what it keeps.
   // S5. From the note of its last incarnation, which crashed. The answer is a Vouch.
   std::optional<Farewell> crashed;
   std::optional<Sounding> sounding;
-  bool knows_tolerances = false;  // See `with_tolerance`.
+  bool knows_tolerances = false;  // Without it the sender is kept out (U2).
   Nodes unheard;                  // Peers from which it has no recent Hello.
   FeatureLevel level{};
 };
@@ -228,7 +229,7 @@ struct Fetched {
 struct Wedge {
   Term term;
   Names names;
-  bool knows_side_streams = false;
+  bool knows_side_streams = false;  // Always set, for release 0.8.0.
   FeatureLevel level{};
 };
 
@@ -251,7 +252,7 @@ struct Report {
   std::vector<Entry> entries;  // For the streams of `accepted`.
   Instant base = beginning_of_time;
   Term retired_in;  // The committed term that once dropped the sender from the roster, if any did.
-  std::optional<Term> branch;  // I4. Of its data. An earlier release gives none.
+  std::optional<Term> branch;  // I4. Of its data.
   Instant settled = beginning_of_time;
   // I6. From a disk that may be empty or old: too few other nodes have answered it yet; and the
   // latest branch that those have shown.
@@ -424,7 +425,7 @@ struct ReplicaStatus {
   std::uint64_t evictions = 0;  // Of this replica.
   Duration time_as_learner{};
 
-  std::string version;   // Of the program. 0.1 gives none.
+  std::string version;   // Of the program.
   bool full = false;     // Its disk has no room for more records.
   double growth = 0;     // Bytes a second that are added to its blocks; zero if that is unknown.
   bool dropped = false;  // It has had a Drop, and its files are gone.
@@ -442,14 +443,14 @@ struct ReplicaStatus {
   bool awaits_time =
       false;  // It is live and has no ceiling, whether in doubt or for want of a client.
   std::uint32_t free_group_id = 0;  // When asked about the directory: above all that the node has.
-  Nodes know_wide_rows;  // Itself, and its peers by their last Hellos, even if they are down.
-  std::optional<NodeFacts> node;     // When asked about the directory.
+  Nodes know_wide_rows;             // For release 0.8.0: itself, and each peer that has greeted it.
+  std::optional<NodeFacts> node;    // When asked about the directory.
   std::optional<Instant> time_kept;  // While in doubt: a recalled ceiling that the clocks are past.
   std::uint32_t blocks_overdue = 0;  // Whole blocks of log that wait to be rewritten.
   Nodes know_given_way;              // As with `know_wide_rows`.
   std::optional<double> frontier_speed;  // Lately, in seconds a second.
   std::optional<TierStatus> tier;
-  std::optional<CanvassAnswer> canvassed;  // A release up to 0.7.0 gives none.
+  std::optional<CanvassAnswer> canvassed;
   // I6. Set while a term waits and this disk does not count: the nodes that have not answered it.
   // None, if it is a later branch that stands in the way.
   std::optional<Nodes> uncanvassed;

@@ -65,7 +65,7 @@ struct FoundVerdicts {
   std::vector<Verdict> reasons;
   std::vector<Key> expired;  // They may have had a verdict that is now past retention.
   Retained retained;
-  std::vector<Instant> logged;  // Of each that is rejected. An earlier release did not say.
+  std::vector<Instant> logged;  // Of each that is rejected.
 };
 
 // Which of many keys have a verdict, saved or rejected: for a backlog, and as a standby's evidence.
@@ -118,7 +118,7 @@ struct CauseNews {
     Instant seal = end_of_time;     // That writer's.
     StreamId stream{};              // Of which `progress` batches have been searched.
     std::vector<GroupId> moved_to;  // Where its sensor has ever gone from here.
-    bool writer_answers = false;    // Not if it, or this replica, is of the last release.
+    bool writer_answers = false;    // It has a live writer, or may get one, which can be asked.
     Term term;                      // Of the config that shows the writer, or none.
   };
 

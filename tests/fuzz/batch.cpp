@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "history/digest.h"
+#include "support/table_bodies.h"
 #include "wire/picture_part.h"
 #include "wire/records_encoding.h"
 

@@ -1,7 +1,6 @@
 """What the operator's commands say, and do unasked, fits the cluster's real state."""
 
 from harness import Cluster, eventually
-from nodes import dead, settle
 from usage import digest, save
 
 
@@ -27,26 +26,6 @@ def test_enrolling_nodes_does_not_make_a_dropped_dataset_again(trio: Cluster) ->
     trio("dataset", "drop", "live", "--yes")
     trio.up()
     assert "live" not in trio.json("status", "--json", "--dataset", "west")["datasets"]
-
-
-def test_no_class_is_made_beside_a_replica_of_an_unknown_release(cluster: Cluster) -> None:
-    cluster.kill(5)
-    with dead(cluster, 3, 4):  # They forget what it ran.
-        pass
-    refused = cluster("dataset", "set", "live", "--class", "slow", "--lateness", "2s", expect=8)
-    assert "earlier release" in refused.stderr
-
-
-def test_no_class_is_made_beside_a_directory_replica_of_an_unknown_release(
-        cluster: Cluster) -> None:
-    cluster.kill(2)
-    cluster("dataset", "set", "live", "--class", "slow", "--lateness", "1s")
-    for node in 0, 1:  # They forget what it ran.
-        with dead(cluster, node):
-            pass
-        settle(cluster, node)
-    refused = cluster("dataset", "set", "live", "--class", "slower", "--lateness", "2s", expect=8)
-    assert "earlier release" in refused.stderr
 
 
 def test_status_works_in_a_cluster_that_has_no_live(trio: Cluster) -> None:

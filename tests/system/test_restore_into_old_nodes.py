@@ -14,7 +14,7 @@ FRAME_HEAD_SIZE = 5
 
 @contextlib.contextmanager
 def seeming_old(cluster: Cluster, node: int) -> Iterator[Path]:
-    """Gives a cluster file by which that node says that it runs 0.6.0."""
+    """Gives a cluster file by which that node says that it runs 0.7.0."""
     release = cluster("--version").stdout.strip().encode()
     host, port = cluster.address(node)
 
@@ -22,7 +22,7 @@ def seeming_old(cluster: Cluster, node: int) -> Iterator[Path]:
         with far.makefile("rb") as frames:
             while head := frames.read(FRAME_HEAD_SIZE):
                 payload = frames.read(int.from_bytes(head[1:], "little"))
-                near.sendall(head + payload.replace(release, b"0.6.0".ljust(len(release))))
+                near.sendall(head + payload.replace(release, b"0.7.0".ljust(len(release))))
 
     def serve(listener: socket.socket) -> None:
         while True:
@@ -46,5 +46,5 @@ def test_a_restore_refuses_an_old_node_and_changes_nothing(
     new = make_cluster(groups=1)
     with seeming_old(new, 1) as file:
         refused = new("restore", "--from", vault, "--cluster", file, expect=8)
-    assert "node 1 runs 0.6.0" in refused.stderr
+    assert "node 1 runs 0.7.0" in refused.stderr
     assert records_stored(new, save(new, "other")) == 1

@@ -82,13 +82,13 @@ def table(first_sensor: int, count: int, stamp: int, value: float | None = None)
 
 
 def append(stream: int, number: int, seal: int, records: bytes, stamp: int | None = None,
-           rows: Sequence[bytes] = (), rest: bytes = b"") -> bytes:
-    """`stamp` is that of all the records, if there are any."""
+           rows: Sequence[bytes] = (), rest: bytes = b"", outdated: bool = False) -> bytes:
+    """`stamp` is that of all the records, if any. An outdated writer lacks `takes_only_own`."""
     body = sized(records) + rest
     least, greatest = (END, START) if stamp is None else (stamp, stamp)
     head = u64(stream) + u64(number) + i64(seal) + i64(least) + i64(greatest)
     return message("Append", sized(head, u64(checksum(head, checksum(body))), sized(body)),
-                   listed(rows))
+                   listed(rows), listed([]), i64(END), u8(0), u64(0), u8(not outdated))
 
 
 class Fields:

@@ -1,10 +1,8 @@
 #include "admin/backup/backup_folder.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
-#include "admin/releases.h"
 #include "base/version.h"
 #include "node/hosted_group.h"
 #include "runtime/clock.h"
@@ -41,14 +39,10 @@ bool has_other_files(const fs::path& path) {
   });
 }
 
-// A copy by hard links shares the mark, so each folder locks a byte of its own there. Earlier
-// releases know only the lock on the whole.
+// A copy by hard links shares the mark, so each folder locks a byte of its own there.
 bool take_lock(const Descriptor& mark, const fs::path& path, bool exclusive) {
-  struct stat file = {};
   struct stat folder = {};
-  if (::fstat(mark.get(), &file) != 0 || ::stat(path.c_str(), &folder) != 0) return false;
-  if (file.st_nlink == 1 && ::flock(mark.get(), (exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0)
-    return false;
+  if (::stat(path.c_str(), &folder) != 0) return false;
   const struct flock byte = {.l_type = static_cast<short>(exclusive ? F_WRLCK : F_RDLCK),
                              .l_start = static_cast<off_t>(folder.st_ino % INT32_MAX),
                              .l_len = 1};
@@ -121,7 +115,7 @@ Result<std::optional<Manifest>> BackupFolder::load_manifest(std::string_view nam
     return fail(ErrorCode::invalid, "{} has format {}, and this program reads up to format {}",
                 path_.native(), loaded->version, Manifest::latest_version);
   }
-  if (!is_at_least(release_in(loaded->release), std::string(release_version()))) {
+  if (release_in(loaded->release) > release_in(release_version())) {
     return fail(ErrorCode::invalid, "{} was written by a release later than {}; use that one",
                 path_.native(), release_version());
   }

@@ -34,10 +34,8 @@ Result<Message> NodeCalls::exchange(NodeId node, Message request, Duration patie
 }
 
 Result<ReplicaStatus> NodeCalls::status(NodeId node, GroupId group, const GroupMessage& request) {
-  ReplicaStatus status = TRY(call<GroupMessage, ReplicaStatus>(
-      node, {group, request}, timing::status_patience, [](const ReplicaStatus&) { return true; }));
-  if (!status.version.empty()) return status;
-  return fail(ErrorCode::unavailable, "{} runs 0.1.0; upgrade it first", name_of(node));
+  return call<GroupMessage, ReplicaStatus>(node, {group, request}, timing::status_patience,
+                                           [](const ReplicaStatus&) { return true; });
 }
 
 Result<QueryAnswer> NodeCalls::read(NodeId node, GroupId group, Query query) {

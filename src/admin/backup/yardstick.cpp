@@ -25,7 +25,6 @@ Yardstick::Yardstick(const GroupStatus& status, std::size_t roster_size)
   storage::Spans lost = held_;
   std::map<StreamId, std::vector<std::uint64_t>> counts;
   for (const auto& [node, replica] : status) {
-    // One of an earlier release cannot say.
     if (replica.keeping) lost = storage::common(lost, replica.keeping->lacking);
     for (const ReplicaStatus::Progress& progress : replica.streams)
       counts[progress.stream].push_back(progress.held.count);

@@ -26,7 +26,7 @@ struct Told {
 }  // namespace
 
 // L5. Only a side stream can log a sensor that a script holds, and one that opens later looks the
-// key up first. So it waits for no frontier, but on a node of an earlier release.
+// key up first. So it waits for no frontier.
 bool Confirmer::awaits_only_sides() const {
   return !context_.policy.has_side_streams && group_.rejections.may_be_overtaken();
 }

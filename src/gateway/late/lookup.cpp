@@ -248,7 +248,7 @@ bool Lookup::gives_way(Offer& frame, Instant base, const Arrival& arrival) const
   return true;
 }
 
-// A node of an earlier release gives no fingerprints.
+// A round has fingerprints only if it asked for them.
 std::optional<std::size_t> Lookup::compared_run_of(const Key& key) const {
   if (round_->fingerprints.empty()) return std::nullopt;
   const auto after = std::ranges::upper_bound(round_->known, key, {}, &KeyRun::first);

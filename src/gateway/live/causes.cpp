@@ -471,7 +471,7 @@ void Causes::on_missing(NodeId from, GroupId group, const CauseNews::Missing& ca
   const bool patient =
       context_.policy.has_callers && !inquiry.effect.holds_seal &&
       std::ranges::none_of(inquiry.groups, [](const auto& each) { return each.second.had_writer; });
-  Duration patience = patient || has_writer ? context_.grace() : 0ns;
+  Duration patience = patient ? context_.grace() : 0ns;
   if (context_.dataset->archive) patience = absent_writer_patience;
   if (span >= inquiry.effect.lateness + patience) evidence.ruled_out = true;
 }

@@ -120,8 +120,7 @@ class Causes {
     std::optional<std::pair<StreamId, std::uint64_t>> released;
     bool elsewhere = false;  // It said so only because the sensor was not with it just then.
     // For how long the group has been seen to deliver without it: with no writer of its sensor, and
-    // with one of the last release, which does not answer such questions, or an archive's that has
-    // gone.
+    // with an archive's writer that has gone.
     Duration with_no_writer{};
     Duration with_a_mute_writer{};
     Uptime no_writer_from;  // So the cause is absent for every effect that had come by then.

@@ -26,19 +26,12 @@ std::size_t bytes_for(const AskChunk& ask, const HistoryShape& shape) {
   return shape.chunk_bytes * std::clamp<std::size_t>(ask.chunks, 1, chunks_at_once_max);
 }
 
-// A `backup` up to 0.6.0, which gives no `ref`, would keep a base that lists rollups without their
-// files, in place of a backup that can be restored. So would one of 0.7.0, with those that are
-// held.
-bool would_leave_files_out(Peer asker, const AskChunk& ask, const Base& base) {
-  if (is_node(asker) || ask.knows_held_rollups || base.rollups.roots.empty()) return false;
-  return ask.ref.empty() || !base.rollups.held.empty();
-}
-
 }  // namespace
 
 void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
   if (ask.file == current_base) {
-    if (would_leave_files_out(from, ask, *store_.base)) return send_(from, FileChunk{ask.serial});
+    // U2. A `backup` before 0.8.0 could keep a base without some of the files that it lists.
+    if (!is_node(from) && !ask.knows_held_rollups) return send_(from, FileChunk{ask.serial});
     // The peer could not take this base, and pinning it would keep it from rising. The peer's own
     // stands while it asks again.
     if (ask.base > store_.base->at()) {
@@ -88,9 +81,7 @@ void CopySource::on_turn() {
   offer.in_tier = store_.in_tier;
   offer_ = wrap(serialize(offer));
   offer_name_ = FileName{checksum(offer_)};
-  for (const auto& [peer, ask] : std::exchange(waiting_, {})) {
-    if (!would_leave_files_out(peer, ask, offer)) send_base(peer, ask);
-  }
+  for (const auto& [peer, ask] : std::exchange(waiting_, {})) send_base(peer, ask);
 }
 
 void CopySource::send_base(Peer to, const AskChunk& ask) {

@@ -36,7 +36,7 @@ TEST(Seeking, AGroupOnOtherNodesIsTakenOnlyIfItsLifeIsKnown) {
 }
 
 // Node 0 is dead, and node 3 is the only spare.
-bool joins_the_directory(std::optional<NodeFacts> facts_of_spare) {
+bool joins_the_directory(const std::string& version_of_spare) {
   CatalogRig rig(1, 1);
   const Config own =
       first_config({NodeId{0}, NodeId{1}, NodeId{2}}, {.kind = DatasetKind::archive});
@@ -49,14 +49,14 @@ bool joins_the_directory(std::optional<NodeFacts> facts_of_spare) {
       reconciler.on_status(node, directory_group,
                            {.role = ReplicaStatus::Role::member, .config = own}, now);
     }
-    reconciler.on_status(NodeId{3}, directory_group, {.node = facts_of_spare}, now);
+    reconciler.on_status(NodeId{3}, directory_group, {.version = version_of_spare}, now);
   }
   return rig.catalog.find(directory_group)->replacement.has_value();
 }
 
-TEST(Seeking, ASpareOfAReleaseThatWouldDropSettingsStaysOutOfTheDirectory) {
-  EXPECT_TRUE(joins_the_directory(NodeFacts{}));
-  EXPECT_FALSE(joins_the_directory(std::nullopt));
+TEST(Seeking, ASpareThatIsTooOldStaysOutOfTheDirectory) {
+  EXPECT_TRUE(joins_the_directory("0.8.0"));
+  EXPECT_FALSE(joins_the_directory("0.7.0"));
 }
 
 }  // namespace

@@ -28,11 +28,6 @@ class SplitStream : public testing::Test {
   void on_its_way(std::uint32_t node, Message& message) const {
     auto* append = std::get_if<Append>(std::get_if<GroupMessage>(&message.body));
     if (append == nullptr) return;
-    for (Row& row : append->rows) {
-      if (!strips_sums) break;
-      row.has_sums = false;
-      for (Row::Entry& entry : row.entries) entry.sum = {};
-    }
     Batch& batch = append->batch;
     BatchContent content;
     if (version[node] == 0 || !decode_batch(batch, content) || content.saved.empty() ||
@@ -114,7 +109,6 @@ class SplitStream : public testing::Test {
   const Instant start = std::chrono::floor<std::chrono::milliseconds>(rig.now());
 
   std::array<std::uint8_t, 3> version{};  // What each node's copy of a value is changed by.
-  bool strips_sums = false;               // As a writer of an earlier release does.
   std::array<Instant, 3> asked{start, start, start};
   std::map<Instant, Bytes> digests;
   int read_live = 0;
@@ -170,25 +164,6 @@ TEST_F(SplitStream, TheOperatorCanChooseWithoutTheThird) {
     run(20);
   }
   EXPECT_GE(std::min(frontier(0), frontier(1)), goal);
-}
-
-// The peers' own rows come every 100 ms, or some milliseconds after a relay is overdue.
-TEST_F(SplitStream, RowsThatAnEarlierReleaseRelaysStillDeliver) {
-  const auto worst_lag = [&] {
-    Duration worst{};
-    run(20);
-    for (int round = 0; round < 50; ++round) {
-      rig.run_rounds(1, [&](std::uint64_t seq) {
-        faulty.send({sensor, seq, rig.now(), 1});
-        sound.send({other, seq, rig.now(), 2});
-      });
-      if (round >= 25) worst = std::max(worst, rig.now() - frontier(0));
-    }
-    return worst;
-  };
-  const Duration usual = worst_lag();
-  strips_sums = true;
-  EXPECT_LE(worst_lag(), usual + 500us);
 }
 
 struct SplitAmongFaults : SplitStream, testing::WithParamInterface<int> {};

@@ -12,7 +12,7 @@ namespace {
 class AnEmptyDisk : public testing::Test, Network, Store::Listener {
  protected:
   Report report_to(Term term) {
-    const Wedge wedge{term, {{NodeId{0}, replica_.state().incarnation}}, true};
+    const Wedge wedge{term, {{NodeId{0}, replica_.state().incarnation}}, true, own_level};
     replica_.on_message(peer_of(term.proposer), wedge, {});
     history_->on_turn({});
     workers_.run_all();
@@ -38,11 +38,8 @@ class AnEmptyDisk : public testing::Test, Network, Store::Listener {
   Replica replica_{NodeId{0}, GroupId{}, *this, *history_, 1, {}, site_, cluster_, {}};
 };
 
-TEST_F(AnEmptyDisk, IsNoWitnessEvenToAProposerThatKnowsOnlyOfRetirements) {
-  const Term base{8, NodeId{1}};
-  const Report report = report_to({9, NodeId{1}});
-  EXPECT_TRUE(report.canvassing);
-  EXPECT_GT(report.retired_in, base);
+TEST_F(AnEmptyDisk, SaysThatItIsNoWitnessWhileOtherNodesAreSilent) {
+  EXPECT_TRUE(report_to({9, NodeId{1}}).canvassing);
 }
 
 }  // namespace

@@ -48,11 +48,6 @@ TEST_F(LifeOfAReplica, IsDemandedOnlyOfAPeerThatHasShownIt) {
   EXPECT_TRUE(admits(2, Hello{}, from_before_lives));
 }
 
-TEST_F(LifeOfAReplica, IsNotDemandedOfAPeerThatWentBackToAnEarlierRelease) {
-  EXPECT_TRUE(admits(1, Hello{}, Life{}));
-  EXPECT_TRUE(admits(1, Hello{}, from_before_lives));
-}
-
 TEST_F(LifeOfAReplica, IsGivenUpOnlyOnTheWordOfTwoPeers) {
   const Disown disown{replica_.state().incarnation};
   admits(1, disown, other);

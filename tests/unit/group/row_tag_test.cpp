@@ -37,14 +37,11 @@ TEST(RowTag, ChangesWithTheKeyTheGroupAndAllThatARowVouchesFor) {
   EXPECT_EQ(tag_of(later, GroupId{0}, key), tag_of(row, GroupId{0}, key));
 }
 
-TEST(RowTag, CoversTheSumsUnlessAnEarlierReleaseMustCheckIt) {
-  const auto tag = [](bool has_sums, std::uint64_t sum) {
-    const Row row{.entries = {{StreamId{1}, 0, 5, RunningSum{sum}}}, .has_sums = has_sums};
-    return tag_of(row, GroupId{0}, {1, 2});
+TEST(RowTag, CoversTheSums) {
+  const auto tag = [](std::uint64_t sum) {
+    return tag_of({.entries = {{StreamId{1}, 0, 5, RunningSum{sum}}}}, GroupId{0}, {1, 2});
   };
-  EXPECT_NE(tag(true, 7), tag(true, 9));
-  EXPECT_NE(tag(true, 0), tag(false, 0));
-  EXPECT_EQ(tag(false, 7), tag(false, 9));
+  EXPECT_NE(tag(7), tag(9));
 }
 
 }  // namespace

@@ -218,7 +218,7 @@ TEST_P(Rollup, ThatIsHeldIsNotLeftOutByABackupOfAnEarlierRelease) {
   settings.rollup_holds = {{start + 20ms, start + 150ms}};
   reconfigure();
   live(5);
-  EXPECT_TRUE(gets_the_base(false));
+  EXPECT_FALSE(gets_the_base(false));
   live(35);
   EXPECT_FALSE(gets_the_base(false));
   EXPECT_TRUE(gets_the_base(true));

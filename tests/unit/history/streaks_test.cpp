@@ -8,6 +8,7 @@
 #include "history/digest.h"
 #include "history/keys/sensor_tails.h"
 #include "history/reading/latest.h"
+#include "support/table_bodies.h"
 #include "wire/records_encoding.h"
 #include "wire/sheet_writer.h"
 

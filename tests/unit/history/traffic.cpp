@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "history/digest.h"
+#include "support/table_bodies.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {

@@ -51,7 +51,7 @@ TEST_F(SlowSensors, SensorsMayAppearMoveAndChangeTheirChannels) {
   EXPECT_EQ(cluster.rows_sent, 6U);
 }
 
-TEST_F(SlowSensors, AReplicaOfAnEarlierReleaseMaySendEveryRow) {
+TEST_F(SlowSensors, AReplicaMaySendEveryRow) {
   cluster.knows_since = false;
   cluster.add(0, 8, 2, first + 1ms);
   expect_right({first + 100ms});
