@@ -133,7 +133,8 @@ Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(role));
   const std::vector<SensorId> ids =
       TRY(adding ? add(options, *admin) : select_and_change(options, *admin));
-  if (options.rename || !options.angles.empty() || options.retire || options.restore || adding) {
+  if (options.rename || !options.angles.empty() || options.retire || options.restore || adding ||
+      options.move_to || options.move_to_class) {
     std::vector<SensorId> sorted = ids;
     std::ranges::sort(sorted);
     TRY(admin->await_labels(options.dataset, sorted));

@@ -66,8 +66,9 @@ struct ReadOptions {
   // gets those that it has the channels for. docs/derived.md has the language.
   std::vector<std::string> derive;
 
-  // Only the records of these classes, and only their groups are waited for. With none, all of
-  // them. A record is for ever of the class in which it was saved; see docs/classes.md.
+  // Only the sensors that are in these classes at the read's instant, or at its span's end. With
+  // none, all of them. Another class is waited for only if it may have records that the read needs;
+  // see docs/classes.md.
   std::vector<std::string> classes;
 
   // The first that matches renames a channel, for `channels`, expressions and the answer alike.
@@ -78,6 +79,14 @@ struct ReadOptions {
 
   // Takes the names, tags and rates of this instant instead, as the parts of one span must.
   std::optional<Instant> names_at;
+
+  // Likewise the sensors that the `classes` have at this instant.
+  std::optional<Instant> classes_at;
+
+  // Reads only what the `classes`' own groups store, so no other class is ever needed. Off, since
+  // the answer then lacks records of sensors that have changed class. A trigger turns it on to look
+  // ahead during an outage, and checks those sensors later; see journal/a-class-is-its-sensors.md.
+  bool own_groups_only = false;
 
   bool is_with_late() const { return with_late || revision; }
 };

@@ -17,5 +17,7 @@
 
 **Cost.** A config lists those sensors once more while the script has them.
 
-**What is left.** The time for which the script has the sensor, usually a second or less, is not listed. A script or node of 0.7.0 ends the silence as before.
+**The second fix.** That still left out the time for which the script had the sensor. And a script that finished within a round trip of the close of the dead gateway's stream never heard that it had ended a silence, so it named nobody. Now a script's claim turns the silence into one that goes on `until_record`, and the reader ends that at the sensor's first record. The script's word is needed only for `status` and for a move. To have the script tell the group before its first record would have held the seal. Tests: `ScriptThatSavesNothing.*`, `test_a_gap_lasts_until_a_scripts_first_saved_record`.
+
+**What is left.** If the script moves the sensor, the time from the move until it lets go, usually a second or less, is not listed.
 A change of class [still ended it](a-slow-change-of-class-ended-a-gap.md) if the old group was slow.

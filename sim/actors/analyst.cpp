@@ -22,18 +22,40 @@ std::string class_of(const GroupChecker& checker) {
   return name.empty() ? std::string(default_class) : name;
 }
 
+// A read of a class is that of all classes, less the sensors that are in another at its instant.
+Records of_members(const Dataset* dated, const reads::Classes& classes, Instant at,
+                   const Records& all) {
+  if (classes.empty()) return all;
+  const Dataset& dataset = *dated;
+  Records found;
+  for (std::size_t row = 0; row < all.size(); ++row) {
+    std::string_view name = dataset.class_of(dataset.find(all.sensor[row])->group);
+    for (std::size_t place = dataset.label_changes.size(); place-- > 0;) {
+      const LabelChange& change = dataset.label_changes[place];
+      if (change.sensor == all.sensor[row] && change.after >= at) name = change.former_class;
+    }
+    if (std::ranges::count(classes.names, name) > 0) found.push_back(all[row]);
+  }
+  return found;
+}
+
 }  // namespace
 
 Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, Duration period,
                  std::uint64_t& answers, const std::optional<Duration>& stall_max)
     : cluster_(cluster),
       process_(process),
+      workload_(workload),
       period_(period),
       answers_(answers),
       stall_max_(stall_max),
       seed_(cluster.world().random().next()),
       reader_(
-          process, seed_, [this](reads::Placement& placement) { learn_rosters(placement); },
+          process, seed_,
+          [this](reads::Placement& placement) {
+            learn_rosters(placement);
+            learn_classes(placement);
+          },
           saving_of(seed_), cluster.collectors()) {
   if (seed_ / 64 % 2 == 0) {
     reader_.pictures().last().rows_min = 1;
@@ -49,6 +71,17 @@ void Analyst::learn_rosters(reads::Placement& placement) {
   for (const auto& [group, checker] : cluster_.checkers()) {
     placement.add_group(group, checker.latest().roster, class_of(checker));
   }
+}
+
+void Analyst::learn_classes(reads::Placement& placement) const {
+  const Dataset* dataset = workload_.dated_classes();
+  if (dataset == nullptr) return;
+  for (const LabelChange& change : dataset->label_changes) {
+    const Sensor& sensor = *dataset->find(change.sensor);
+    for (const GroupId group : sensor.former_groups) placement.place(sensor.id, group);
+    placement.place(sensor.id, sensor.group);
+  }
+  placement.membership().absorb(*dataset);
 }
 
 void Analyst::on_message(Peer from, Message&& message, Now now) {
@@ -82,6 +115,8 @@ void Analyst::read(Now now) {
   if (class_of(checkers.rbegin()->second) != default_class && !cluster_.has_directory() &&
       random.one_in(2))
     terms.classes.names = {class_of(cluster_.checker(GroupId(random.below(checkers.size()))))};
+  if (!terms.classes.empty())
+    reader_.gatherer().update([this](reads::Placement& placement) { learn_classes(placement); });
   ++reading_;
   if (random.one_in(5)) {
     read_range({at - random.any_scale(1ms, 100ms), at, store_checker.draw_filter(), {}, 16}, terms);
@@ -107,10 +142,13 @@ void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& te
     if (!picture) return check_refusal(query.at, query.at, terms, picture.error());
     REQUIRE(!must_fail, "P3: a picture is given of {}, which is lost", show(query.at));
     accept(query.at, query.sensors, terms,
-           [&truth = cluster_.truth(), query, groups = groups_in(terms), records = **picture] {
+           [&truth = cluster_.truth(), dated = workload_.dated_classes(), query, terms,
+            groups = groups_in(terms), records = **picture] {
              require_same(records,
-                          groups.empty() ? truth.picture({}, query.at, query.sensors)
-                                         : truth.picture_of_class(groups, query.at, query.sensors),
+                          groups.empty() || dated != nullptr
+                              ? of_members(dated, terms.classes, query.at,
+                                           truth.picture({}, query.at, query.sensors))
+                              : truth.picture_of_class(groups, query.at, query.sensors),
                           "the reader's picture at " + show(query.at));
            });
   });
@@ -123,10 +161,12 @@ void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms)
     if (!range) return check_refusal(query.from, query.to, terms, range.error());
     REQUIRE(!must_fail, "P3: a range is given up to {}, across a lost span", show(query.to));
     accept(query.to, query.sensors, terms,
-           [&truth = cluster_.truth(), query, groups = groups_in(terms), records = *range] {
+           [&truth = cluster_.truth(), dated = workload_.dated_classes(), query, terms,
+            groups = groups_in(terms), records = *range] {
              require_same(records,
-                          groups.empty()
-                              ? truth.range({}, query.from, query.to, query.sensors)
+                          groups.empty() || dated != nullptr
+                              ? of_members(dated, terms.classes, query.to,
+                                           truth.range({}, query.from, query.to, query.sensors))
                               : truth.range_of_class(groups, query.from, query.to, query.sensors),
                           "the reader's range up to " + show(query.to));
            });

@@ -26,6 +26,7 @@ class Analyst final : public Machine {
   bool is_lost(Instant from, Instant to) const;
   void read_picture(const PictureQuery& query, const reads::ReadTerms& terms);
   void read_range(const RangeQuery& query, const reads::ReadTerms& terms);
+  void learn_classes(reads::Placement& placement) const;
   std::set<GroupId> groups_in(const reads::ReadTerms& terms);
   void accept(Instant at, const Selection& sensors, const reads::ReadTerms& terms,
               std::function<void()> check);
@@ -33,6 +34,7 @@ class Analyst final : public Machine {
 
   Cluster& cluster_;
   Process& process_;
+  const Workload& workload_;
   Duration period_;
   std::uint64_t& answers_;
   const std::optional<Duration>& stall_max_;

@@ -427,6 +427,13 @@ void Grid::move_a_sensor() {
     sensor.former_groups.push_back(sensor.group);
     sensor.group =
         GroupId{(raw(sensor.group) + 1) % static_cast<std::uint32_t>(catalog_.groups.size())};
+    // No read has yet been asked for an instant so far ahead. The move may come before or after it.
+    const std::string_view former = dataset().class_of(sensor.former_groups.back());
+    if (dated_classes() != nullptr && former != dataset().class_of(sensor.group)) {
+      dataset().label_changes.push_back({.sensor = sensor.id,
+                                         .after = world_.now() + 4ms + raw(sensor.id) % 4 * 20ms,
+                                         .former_class = std::string(former)});
+    }
     world_.note("sensor {} is to move to group {}", raw(sensor.id), raw(sensor.group));
     published_.reset();
     if (!random_.one_in(3)) move_a_sensor();
@@ -436,6 +443,11 @@ void Grid::move_a_sensor() {
 void Grid::place_sensors(reads::Placement& placement) const {
   for (const Sensor& sensor : catalog_.find("live")->sensors)
     placement.place(sensor.id, sensor.home());
+}
+
+// The other runs change classes as release 0.8.0 did.
+const Dataset* Grid::dated_classes() const {
+  return devices_.size() % 4 != 0 ? catalog_.find("live") : nullptr;
 }
 
 std::function<std::string()> Grid::expect_progress() {

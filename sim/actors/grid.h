@@ -16,6 +16,7 @@ class Grid final : public Workload {
   void review() override;
   std::optional<Duration> stall_max() const override;
   void place_sensors(reads::Placement& placement) const override;
+  const Dataset* dated_classes() const override;
 
  private:
   enum class Keys { counted, in_sessions, automatic, mixed };

@@ -24,6 +24,9 @@ class Workload {
 
   // Tells a reader where sensors were at first. It must find out for itself if they have moved.
   virtual void place_sensors(reads::Placement& /*placement*/) const {}
+
+  // The catalogue, if it gives each change of class an instant.
+  virtual const Dataset* dated_classes() const { return nullptr; }
 };
 
 }  // namespace freezeframe::sim

@@ -409,6 +409,7 @@ void warn_of_absences(const Survey& survey, const Dataset& dataset, Diagnosis& d
     const ReplicaStatus* best = best_informed(survey.status.at(id));
     if (best == nullptr) continue;
     for (const Absence& absence : best->config->absences) {
+      if (absence.until_record) continue;  // A script may have saved one.
       for (const SensorId each : absence.sensors) {
         const Sensor* sensor = dataset.find(each);
         if (absence.to != end_of_time || sensor == nullptr || sensor->retired ||

@@ -81,6 +81,7 @@ Result<ChoicePtr> DatasetReads::choose_known(const ReadOptions& options, Instant
   Wanted wanted = wanted_by(options);
   wanted.unrecorded.from = unrecorded;
   wanted.current_names |= names_at >= last_instant;
+  if (names_at >= last_instant && !wanted.classes_at) wanted.classes_at = Instant::max();
   return matcher_.chooser().choose(dataset(), names_at, wanted);
 }
 
@@ -228,8 +229,7 @@ void DatasetReads::read_at(Instant at, const ReadOptions& options, bool with_ret
 
 void DatasetReads::collect_range(Instant from, Instant to, const ReadOptions& options,
                                  Done<Records> done) {
-  const ReadOptions pace{
-      .wait = options.wait, .replica = options.replica, .classes = options.classes};
+  const ReadOptions pace = pace_of(options);
   cover(to, options, terms_of(options),
         [this, from, to, pace, done = std::move(done)](Result<Covered> covered) mutable {
           if (!covered) return done(fail(std::move(covered.error())));
@@ -276,9 +276,7 @@ std::future<Result<Parts>> DatasetReads::gather(Query query, const ReadTerms& te
 
 std::shared_ptr<Scan> DatasetReads::scan(Query query, const ReadOptions& options) {
   return Scan::start(gatherer, std::move(query),
-                     [wait = options.wait, replica = options.replica, classes = options.classes] {
-                       return terms_of(wait, replica, classes);
-                     });
+                     [pace = pace_of(options)] { return terms_of(pace); });
 }
 
 std::future<Result<Answer>> DatasetReads::ask(const Question& question,

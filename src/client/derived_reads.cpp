@@ -247,7 +247,8 @@ void DerivedReads::prepare(Instant at, const ReadOptions& options,
 }
 
 void DerivedReads::start_deriver(const DerivationPtr& derivation, Instant from, Instant to,
-                                 const ReadOptions& options, Reader::Done<Derived> done) {
+                                 const ReadOptions& given, Reader::Done<Derived> done) {
+  const ReadOptions options = with_classes_of(to, given);
   if (options.classes.empty() || derivation->references.empty())
     return learn_states(derivation, from, options, std::move(done));
   check_referred_classes(reads_, derivation, looking_back_from(from, *derivation), to, options,
@@ -334,6 +335,9 @@ void DerivedReads::collect_pictured(const DerivationPtr& derivation,
                                     const std::vector<SensorId>& sensors, Instant at,
                                     const ReadOptions& options, Reader::Done<Records> done) {
   if (derivation->references.empty()) return done(Records());
+  if (const Result<> within = check_references(*reads_.dataset(), *derivation, at, options);
+      !within)
+    return done(fail(within.error()));
   reads_.show_at(
       at, whole_records_of(derivation->with_references(sensors), options),
       [derivation, done = std::move(done)](const Result<Picture>& picture) {
@@ -352,8 +356,8 @@ void DerivedReads::add_to_picture(const DerivationPtr& derivation, const Picture
   // A picture within the retention must not be refused for a sensor that has long been dead.
   std::optional<Duration> silence_min = reads_.dataset()->retention;
   if (!is_shown || wall_now() - whole.at < silence_min) silence_min.reset();
-  const auto deriver = std::make_shared<PictureDeriver>(*this, derivation, whole, options,
-                                                        silence_min, std::move(done));
+  const auto deriver = std::make_shared<PictureDeriver>(
+      *this, derivation, whole, with_classes_of(whole.at, options), silence_min, std::move(done));
   jobs.run(whole.records->size() * derivation->operations, [deriver] { deriver->start(); });
 }
 

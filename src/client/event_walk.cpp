@@ -32,6 +32,7 @@ EventWalk::EventWalk(Reader& reader, Instant from, std::vector<std::string> cond
       derived_(ReaderInside::derived_of(reader)),
       conditions_(std::move(conditions)),
       options_(std::move(options)),
+      classes_at_(options_.classes_at),
       manner_(manner),
       kin_(manner == Manner::watching ? Kin::all : Kin::none),
       position_(from) {}
@@ -39,15 +40,20 @@ EventWalk::EventWalk(Reader& reader, Instant from, std::vector<std::string> cond
 Result<> EventWalk::read_to(Instant to, const Each& each) {
   TRY(check_span(position_, to));
   const auto choose = [&](Instant at) {
+    options_.classes_at = classes_at_;
     return reads_.choose_for_conditions(at, options_, conditions_, kin_);
   };
   // The groups have then vouched for the catalogue, even if nothing matches.
   const Result<ChoicePtr> last = choose(to);
   if (!last && !is_not_found(last)) return fail(last.error());
-  const bool is_whole = manner_ == Manner::one_span || options_.current_names || options_.names_at;
+  const bool is_whole =
+      manner_ == Manner::one_span ||
+      ((options_.current_names || options_.names_at) && (options_.classes.empty() || classes_at_));
   for (;;) {
     const Instant end = is_whole ? to : end_of_labels(*reads_.dataset(), position_, to);
-    TRY(take_choice(end == to ? last : choose(end), end));
+    const Result<ChoicePtr> choice = end == to ? last : choose(end);
+    options_.classes_at = classes_at_.value_or(end);
+    TRY(take_choice(choice, end));
     TRY(read_part(end, each));
     position_ = end;
     if (end == to) return {};
@@ -253,6 +259,7 @@ Result<> EventWalk::changes(RangeQuery query, const DerivationPtr& derivation,
   const PictureQuery last{.at = query.to, .sensors = query.sensors, .revision = query.revision};
   ReadTerms terms = terms_of(options_);
   terms.classes.with_departed = true;
+  terms.classes.since = query.from;
   TRY(ask_whole_for_shared_sensors(query, TRY(reads_.gather(last, terms).get())));
   return reads_.read_range(std::move(query), options_, take);
 }

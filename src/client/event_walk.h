@@ -37,6 +37,10 @@ class EventWalk {
   Result<Instant> stable() const;
   Instant position() const { return position_; }
 
+  // It then reads only its classes' own groups, since others may be down. Only the events that
+  // `holds_in_all_classes` are sure.
+  void keep_to_own_groups() { options_.own_groups_only = true; }
+
   // Whether a read of all classes is sure to have this event, which is being given. One of a sensor
   // that has changed class may follow a value in another.
   Result<bool> holds_in_all_classes(const Event& event);
@@ -74,7 +78,8 @@ class EventWalk {
   DatasetReads& reads_;
   DerivedReads& derived_;
   const std::vector<std::string> conditions_;
-  const ReadOptions options_;
+  ReadOptions options_;  // Its `classes_at` is that of the part that is being read.
+  const std::optional<Instant> classes_at_;  // As the caller gave it.
   const Manner manner_;
   Kin kin_;
   Instant position_;

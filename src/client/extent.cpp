@@ -103,9 +103,10 @@ Result<Spans> readable_spans(Reader& reader, const ReadOptions& options, const E
 Result<Extent> find_extent(Reader& reader, const Extent& earlier, Duration wait,
                            const std::vector<std::string>& classes,
                            const std::optional<std::vector<SensorId>>& sensors) {
-  const ReadOptions options{.sensors = sensors, .wait = wait, .classes = classes};
+  ReadOptions options{.sensors = sensors, .wait = wait, .classes = classes};
   Extent extent;
   extent.stable = std::min(TRY(reader.stable(options)), end_of_time - 1ns);
+  options.classes_at = extent.stable;
   extent.last = TRY(last_record(reader, extent.stable, options));
   if (!extent.last) return extent;
   reads::FirstRecordSearch search(

@@ -42,7 +42,10 @@ ReadTerms terms_of(Duration wait, std::optional<unsigned> replica,
 }
 
 ReadTerms terms_of(const ReadOptions& options) {
-  return terms_of(options.wait, options.replica, options.classes);
+  ReadTerms terms = terms_of(options.wait, options.replica, options.classes);
+  terms.classes.at = options.classes_at;
+  terms.classes.by_groups = options.own_groups_only;
+  return terms;
 }
 
 bool is_filtered(const ReadOptions& options) {
@@ -57,6 +60,7 @@ Wanted wanted_by(const ReadOptions& options) {
   wanted.classes = options.classes;
   wanted.aliases = options.aliases;
   wanted.names_at = options.names_at;
+  wanted.classes_at = options.classes_at;
   wanted.binds_channels = !options.aliases.empty();
   add_expressions(options.derive, wanted);
   if (Selection& ids = wanted.ids) {
@@ -74,6 +78,19 @@ ReadOptions of_final_view(ReadOptions options) {
   options.with_late = false;
   options.revision.reset();
   return options;
+}
+
+ReadOptions with_classes_of(Instant at, ReadOptions options) {
+  if (!options.classes.empty() && !options.classes_at) options.classes_at = at;
+  return options;
+}
+
+ReadOptions pace_of(const ReadOptions& options) {
+  return {.wait = options.wait,
+          .replica = options.replica,
+          .classes = options.classes,
+          .classes_at = options.classes_at,
+          .own_groups_only = options.own_groups_only};
 }
 
 Result<> check_instant(Instant at) {

@@ -23,6 +23,12 @@ void add_expressions(std::span<const std::string> texts, Wanted& wanted);  // Or
 bool needs_catalog(const ReadOptions& options);
 ReadOptions of_final_view(ReadOptions options);
 
+// For the further reads, at other instants, that an answer for `at` needs.
+ReadOptions with_classes_of(Instant at, ReadOptions options);
+
+// Only what `terms_of` takes.
+ReadOptions pace_of(const ReadOptions& options);
+
 Result<> check_instant(Instant at);
 Result<> check_span(Instant from, Instant to);
 

@@ -91,18 +91,24 @@ Result<> count_late_logged(Reader& reader, ReadOptions options, bool counts_futu
 }
 
 // The gaps of a class are those of the sensors that are in it at `to`. Those of one that has
-// changed class are sought in all its groups, except for a notice, which must not wait for another
-// class.
+// changed class are sought in all its groups, except for a notice, which must wait for no more
+// classes than its read.
 Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to, Uptime deadline,
                               ReadOptions& options) {
   if (options.classes.empty()) return {};
-  const auto is_inside = [&](GroupId group) { return dataset.is_in(options.classes, group); };
+  const std::vector<std::string> classes = options.classes;
+  const auto is_inside = [&](GroupId group) { return dataset.is_in(classes, group); };
   const auto has_stayed = [&](SensorId id) {
     const Sensor& sensor = *dataset.find(id);
     return is_inside(sensor.group) && std::ranges::all_of(sensor.former_groups, is_inside);
   };
   ReadOptions changed = options;
   std::erase_if(*changed.sensors, has_stayed);
+  const bool is_notice = deadline != never;
+  const ClassHistory::Roll roll = ClassHistory(dataset).roll(options.classes, *options.classes_at);
+  const auto is_member = [&](SensorId id) { return roll.is_member(id); };
+  const bool has_changed_members = std::erase_if(*changed.sensors, is_member) > 0;
+  if (!is_notice && has_changed_members) options.classes.clear();
   if (changed.sensors->empty()) return {};
   const Picture present = TRY(reader.at(to, changed));
   const auto is_present = [&](SensorId id) {
@@ -112,16 +118,15 @@ Result<> follow_class_changes(Reader& reader, const Dataset& dataset, Instant to
   std::erase_if(*changed.sensors, [&](SensorId id) {
     return is_present(id) || !is_inside(dataset.find(id)->home());
   });
-  GapFinder moves(dataset, *changed.sensors, to - 1ns, to, options.classes);
+  GapFinder moves(dataset, *changed.sensors, to - 1ns, to, classes);
   if (!changed.sensors->empty())
     TRY(ReaderInside::of(reader).find_stretches(moves, changed, deadline));
   const std::set<SensorId> left = moves.left_classes();
   std::erase_if(*options.sensors, [&](SensorId id) {
     const bool leaves_later =
         std::ranges::binary_search(*changed.sensors, id) && !left.contains(id);
-    return !has_stayed(id) && !is_present(id) && !leaves_later;
+    return !has_stayed(id) && !is_member(id) && !is_present(id) && !leaves_later;
   });
-  const bool is_notice = deadline != never;
   if (!is_notice && !present.records->empty()) options.classes.clear();
   return {};
 }
@@ -289,7 +294,8 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& given,
                     .wait = options.wait,
                     .replica = options.replica,
                     .counts = true,
-                    .classes = options.classes};
+                    .classes = options.classes,
+                    .classes_at = options.classes_at.value_or(to)};
   if (found.dataset->find(choice->sensors.back()) == nullptr)
     return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
   TRY(follow_class_changes(*this, *choice->dataset, to, deadline, plain));
@@ -306,6 +312,9 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& given,
   std::vector<Silence> silences = finder.silences(from, to);
   if (!effort.as_of_0_4)
     TRY(start_after_records(*impl_, *found.dataset, from, to, plain, deadline, silences));
+  std::vector<Silence> of_scripts = finder.silences(from, to, Silence::Kind::until_record);
+  TRY(end_at_records(*impl_, from, to, plain, deadline, of_scripts));
+  std::ranges::copy(of_scripts, std::back_inserter(silences));
   TRY(drop_last_of_retired(*impl_, *found.dataset, to, plain, silences));
   found.in_doubt =
       finder.may_lack_silences() || std::ranges::any_of(silences, [&](const Silence& each) {

@@ -15,6 +15,7 @@ class ClassCheck : public std::enable_shared_from_this<ClassCheck> {
         done_(std::move(done)),
         in_doubt_(derivation_->with_references({})) {}
 
+  // The first answer also shows that the catalogue knows the classes at the span's end.
   void begin() { ask(to_, options_.classes, &ClassCheck::take_moves); }
 
  private:
@@ -28,7 +29,8 @@ class ClassCheck : public std::enable_shared_from_this<ClassCheck> {
   void ask(Instant at, const std::vector<std::string>& classes, Step step) {
     if (in_doubt_.empty()) return done_({});
     ReadTerms terms = terms_of(options_);
-    terms.classes = {classes, true};
+    terms.classes.names = classes;
+    terms.classes.with_departed = true;
     reads_.gather(
         PictureQuery{.at = at, .sensors = in_doubt_, .revision = reads_.revision_for(options_)},
         terms, [self = shared_from_this(), step](const Result<Parts>& parts) {
@@ -39,6 +41,12 @@ class ClassCheck : public std::enable_shared_from_this<ClassCheck> {
   }
 
   Result<> take_moves(const Dataset& dataset, const Parts& parts) {
+    TRY(check_references(dataset, *derivation_, to_, options_));
+    // A member's records are read wherever they lie.
+    const auto roll =
+        ClassHistory(dataset).roll(options_.classes, options_.classes_at.value_or(to_));
+    std::erase_if(in_doubt_,
+                  [&](SensorId id) { return !options_.own_groups_only && roll.is_member(id); });
     for (const SensorId id : in_doubt_) {
       if (!dataset.is_in(options_.classes, dataset.find(id)->home()))
         pasts_[id].left = beginning_of_time;
@@ -103,6 +111,23 @@ tl::unexpected<Error> needs_class(const Dataset& dataset, SensorId sensor, Group
   return fail(ErrorCode::usage, "`of` names '{0}', which {1} in the class '{2}': add --class {2}",
               named.name, dataset.class_of(named.group) == dataset.class_of(group) ? "is" : "was",
               dataset.class_of(group));
+}
+
+Result<> check_references(const Dataset& dataset, const derive::Derivation& derivation, Instant at,
+                          const ReadOptions& options) {
+  if (options.classes.empty()) return {};
+  at = options.classes_at.value_or(at);
+  const ClassHistory history(dataset);
+  const ClassHistory::Roll roll = history.roll(options.classes, at);
+  for (const derive::Reference& reference : derivation.references) {
+    if (!roll.is_other(reference.sensor)) continue;
+    for (const LatenessClass& each : dataset.all_classes()) {
+      if (history.roll({&each.name, 1}, at).is_member(reference.sensor))
+        return needs_class(*derivation.dataset, reference.sensor,
+                           dataset.groups_in(each.name).front());
+    }
+  }
+  return {};
 }
 
 void check_referred_classes(DatasetReads& reads, const derive::DerivationPtr& derivation,

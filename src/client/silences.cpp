@@ -1,6 +1,7 @@
 #include "client/silences.h"
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "runtime/clock.h"
@@ -107,7 +108,64 @@ Result<> find_starts(DatasetReads& reads, const Dataset& dataset, Instant from, 
   return {};
 }
 
+// The silences all meet (from, to] alike. A sensor that has been found is read no further.
+Result<> find_first_records(DatasetReads& reads, Instant from, Instant to,
+                            const ReadOptions& options, std::span<Silence> silences) {
+  std::multimap<SensorId, Silence*> open;
+  for (Silence& silence : silences) open.emplace(silence.sensor, &silence);
+  const auto take = [&](const Records& page) -> Result<> {
+    for (std::size_t row = 0; row < page.size(); ++row) {
+      while (const auto found = open.extract(page.sensor[row])) {
+        found.mapped()->to = page.stamp[row];
+        found.mapped()->kind = Silence::Kind::ended_by_record;
+      }
+    }
+    if (page.empty()) return {};
+    from = std::max(from, page.stamp.back() - 1ns);
+    return fail(ErrorCode::usage, "the rest is read with fewer sensors");
+  };
+  for (std::size_t sought = 0; !open.empty() && sought != open.size();) {
+    sought = open.size();
+    std::set<SensorId> sensors;
+    for (const auto& each : open) sensors.insert(each.first);
+    const Result<> read = reads.read_range(
+        {.from = from, .to = to, .sensors = std::vector(sensors.begin(), sensors.end())}, options,
+        take);
+    if (sought == open.size()) TRY(read);
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<> end_at_records(DatasetReads& reads, Instant from, Instant to, ReadOptions options,
+                        Uptime deadline, std::vector<Silence>& silences) {
+  if (std::ranges::any_of(silences, [&](const Silence& each) { return each.from < from; })) {
+    options.sensors = sensors_of(silences);
+    auto answer = launch<Picture>([&](auto done) { reads.read_at(from, options, true, done); });
+    const Picture picture = TRY(answer.get());
+    const Records& last = *picture.records;
+    std::erase_if(silences, [&](const Silence& silence) {
+      const auto row = std::ranges::lower_bound(last.sensor, silence.sensor);
+      return row != last.sensor.end() && *row == silence.sensor &&
+             last.stamp[row - last.sensor.begin()] > silence.from;
+    });
+  }
+  const auto span_of = [&](const Silence& silence) {
+    return std::pair(std::max(silence.from, from), std::min(silence.to, to));
+  };
+  std::ranges::sort(silences, {}, span_of);
+  for (auto next = silences.begin(); next != silences.end();) {
+    if (next != silences.begin() && steady_now() > deadline)
+      return fail(ErrorCode::overloaded, "finding them takes too long");
+    const auto span = span_of(*next);
+    const std::span<Silence> alike(
+        next, std::ranges::upper_bound(next, silences.end(), span, {}, span_of));
+    next += std::ssize(alike);
+    TRY(find_first_records(reads, span.first, span.second, options, alike));
+  }
+  return {};
+}
 
 Result<> start_after_records(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
                              ReadOptions options, Uptime deadline, std::vector<Silence>& silences) {
@@ -133,8 +191,9 @@ Result<> drop_last_of_retired(DatasetReads& reads, const Dataset& dataset, Insta
   const Records& last = *picture.records;
   std::erase_if(silences, [&](const Silence& silence) {
     const auto row = std::ranges::lower_bound(last.sensor, silence.sensor);
-    return is_retired(silence.sensor) && (row == last.sensor.end() || *row != silence.sensor ||
-                                          last.stamp[row - last.sensor.begin()] <= silence.to);
+    return is_retired(silence.sensor) && silence.kind != Silence::Kind::ended_by_record &&
+           (row == last.sensor.end() || *row != silence.sensor ||
+            last.stamp[row - last.sensor.begin()] <= silence.to);
   });
   return {};
 }

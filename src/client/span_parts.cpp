@@ -7,7 +7,7 @@ namespace freezeframe {
 
 Result<ReadOptions> options_for_parts(Reader& reader, Instant to, const ReadOptions& options) {
   TRY(reads::check_instant(to));
-  ReadOptions pinned = TRY(reader.with_revision(to, options));
+  ReadOptions pinned = reads::with_classes_of(to, TRY(reader.with_revision(to, options)));
   const reads::ChoicePtr choice = TRY(ReaderInside::of(reader).choose(to, pinned));
   if (reads::is_filtered(pinned)) pinned.sensors = choice->sensors;
   if (pinned.names_at) return pinned;

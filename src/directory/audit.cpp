@@ -123,9 +123,11 @@ class Auditor {
     if (sensor == nullptr) return;
     made_.dataset = put.dataset;
     made_.subject = sensor->name;
+    const std::size_t before_class = events_.size();
     add("class", std::string(dataset->class_of(sensor->group)),
         std::string(dataset->class_of(put.facts.group)));
-    const std::size_t first = events_.size();
+    const std::size_t first =
+        put.timing && put.timing->changes_class ? before_class : events_.size();
     const auto state = [](bool retired) { return retired ? "retired" : "in service"; };
     add("name", sensor->name, put.facts.name);
     add("tags", text_of(sensor->tags), text_of(put.facts.tags));

@@ -313,7 +313,8 @@ Result<Edits> edits_for(const Catalog& catalog, const RenameSensor& change) {
 
 Result<Edits> edits_for(const Catalog& catalog, const SetAngles& change) {
   const Dataset& dataset = *TRY(catalog.dataset(change.dataset));
-  if (std::ranges::any_of(change.settings, [](const auto& each) { return each.unit > AngleUnit::degrees; }))
+  if (std::ranges::any_of(change.settings,
+                          [](const auto& each) { return each.unit > AngleUnit::degrees; }))
     return fail(ErrorCode::invalid, "the unit of an angle is unknown");
   Edits edits;
   for (const SensorId id : change.sensors) {
@@ -502,7 +503,7 @@ Result<Edits> edits_for(const Catalog& catalog, const RestoreEntry& change) {
 }  // namespace
 
 Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now,
-                     std::uint32_t least_group_id) {
+                     std::uint32_t least_group_id, bool dates_classes) {
   if (const auto* restore = std::get_if<RestoreEntry>(&change)) return edits_for(catalog, *restore);
   if (!is_one_of<PutNodes, ReplaceReplica, NoteRecovery>(change))
     TRY(catalog.check_not_restoring());
@@ -519,7 +520,7 @@ Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now,
       [&](const auto& other) { return edits_for(catalog, other); }};
   Edits edits = TRY(std::visit(decide_it, change));
   TRY(check_settings_fit(catalog, edits));
-  TRY(announce_labels(catalog, edits, now));
+  TRY(announce_labels(catalog, edits, now, dates_classes));
   return edits;
 }
 

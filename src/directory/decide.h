@@ -5,9 +5,10 @@
 
 namespace freezeframe::directory {
 
-// The edits that make `change`, none if it has been made already; or why it is refused.
+// The edits that make `change`, none if it has been made already; or why it is refused. With
+// `dates_classes`, a change of a sensor's class gets an instant, as a change of its labels does.
 Result<Edits> decide(const Catalog& catalog, const Change& change, Instant now = {},
-                     std::uint32_t least_group_id = 0);
+                     std::uint32_t least_group_id = 0, bool dates_classes = true);
 
 // The edit that puts this head, and has its groups told.
 Edits with_new_settings(DatasetHead head);

@@ -175,6 +175,7 @@ Result<> apply_edit(const PutSensor& edit, Catalog& catalog) {
     return fail(ErrorCode::damaged, "an edit names the unknown sensor {}", raw(edit.id));
   }
   if (edit.timing) note_change(dataset, edit.id, *edit.timing);
+  if (edit.moved_after) note_lost_change_of_class(dataset, edit.id, *edit.moved_after);
   Sensor& sensor = dataset.sensors.edit(raw(edit.id));
   if (!sensor.retired) dataset.loads[sensor.group] -= sensor.timing.load();
   if (sensor.group != edit.facts.group) sensor.former_groups.push_back(sensor.group);

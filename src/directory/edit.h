@@ -59,13 +59,15 @@ struct LabelTiming {
   std::uint64_t version = 0;
   Instant asked_at;
   Instant not_before = beginning_of_time;
+  bool changes_class = false;  // Otherwise any change of class has no instant, as up to 0.8.0.
 };
 
 struct PutSensor {
   std::string dataset;
   SensorId id{};
   SensorFacts facts;
-  std::optional<LabelTiming> timing;  // Without it, new labels apply to all of its history.
+  std::optional<LabelTiming> timing;   // Without it, new labels apply to all of its history.
+  std::optional<Instant> moved_after;  // The instant of a change of class that was lost.
 };
 
 struct SetRestoring {

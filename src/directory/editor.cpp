@@ -219,9 +219,9 @@ Result<> Editor::check_tied_groups(Request& request, const Edits& edits) {
         describe_group(*silent));
   }
   return fail(ErrorCode::unavailable,
-              "nothing was changed: the labels of a sensor that changes class, or once did, need "
-              "each of its "
-              "classes, and a name that is used again needs the group of the sensor that had it. "
+              "nothing was changed: a change of a sensor's class or labels needs each class that "
+              "it is in, ever was in or goes to, and a name that is used again needs the group of "
+              "the sensor that had it. "
               "But {} does not answer; see `freezeframe status`",
               describe_group(*silent));
 }
@@ -242,7 +242,9 @@ Result<> Editor::make_change(Request& request, Now now) {
   Instant time = now.wall;
   if (const auto* retire = std::get_if<RetireSensors>(&change))
     time = std::max(time, reconciler_.passed_by(retire->dataset, catalog_));
-  Entry entry{request.id, TRY(decide(catalog_, change, time, least_group_id)), now.wall, author};
+  const bool dates_classes = writer_.config()->level >= FeatureLevel::release_0_9;
+  Entry entry{request.id, TRY(decide(catalog_, change, time, least_group_id, dates_classes)),
+              now.wall, author};
   // A new dataset is the way out when a group is gone, so it cannot wait for that group.
   if (!is_one_of<CreateDataset>(change)) TRY(may_give_ids(change));
   if (const auto* registration = std::get_if<RegisterSensors>(&change)) {

@@ -112,6 +112,11 @@ void list_as_passed(const FormerHolder& holder, DatasetHead& head) {
   passed.erase(passed.begin());
 }
 
+Sensor once_moved(Sensor sensor, GroupId group) {
+  sensor.former_groups.push_back(std::exchange(sensor.group, group));
+  return sensor;
+}
+
 // Of the classes that the sensor is in, or ever was.
 std::set<GroupId> anchors_of(const Dataset& dataset, const Sensor& sensor) {
   std::set<GroupId> anchors;
@@ -154,8 +159,7 @@ std::set<GroupId> groups_tied_by(const Catalog& catalog, const Edits& edits) {
         unfixed->insert(dataset->label_changes[place].sensor);
     }
     if (!put->timing && !unfixed->contains(put->id)) continue;
-    Sensor sensor = *dataset->find(put->id);
-    sensor.former_groups.push_back(std::exchange(sensor.group, put->facts.group));
+    const Sensor sensor = once_moved(*dataset->find(put->id), put->facts.group);
     std::set<GroupId> anchors = anchors_of(*dataset, sensor);
     if (anchors.size() < 2) continue;
     tied.merge(anchors);
@@ -174,7 +178,7 @@ std::vector<GroupId> class_anchors(const Dataset& dataset) {
   return anchors;
 }
 
-Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
+Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now, bool dates_classes) {
   std::optional<DatasetHead> head;
   for (Edit& edit : edits) {
     auto* put = std::get_if<PutSensor>(&edit);
@@ -187,7 +191,8 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
     if (!head) ++head.emplace(dataset).settings_version;
     // A reader that selects by its catalogue must know that the sensor is now in this class.
     if (changes_class) announce_to(put->facts.group, *head);
-    if (!relabelled) continue;
+    const bool is_dated = changes_class && dates_classes;
+    if (!relabelled && !is_dated) continue;
     announce_to(sensor.home(), *head);
     if (sensor.name != put->facts.name || sensor.retired != put->facts.retired)
       announce_to_groups_of(sensor, *head);
@@ -195,15 +200,18 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now) {
     if (sensor.name != put->facts.name)
       unlist_as_passed(sensor.id, mark_of_name(put->facts.name), *head);
     // Any other class may be down, with a version that the directory has lost.
-    for (const GroupId anchor : anchors_of(dataset, sensor)) announce_to(anchor, *head);
+    for (const GroupId anchor :
+         anchors_of(dataset, is_dated ? once_moved(sensor, put->facts.group) : sensor))
+      announce_to(anchor, *head);
     if (put->facts.retired && !sensor.retired)
       head->name_changes.retired_version = head->settings_version;
-    if (sensor.pictured_until != put->facts.pictured_until) {
+    // Even a read that selects no sensors must hear of these.
+    if (sensor.pictured_until != put->facts.pictured_until || is_dated) {
       head->omissions_version = head->settings_version;
     }
     // Nothing of an open archive has been read, so there a change applies from the start.
     if (dataset.archive && dataset.state == Dataset::State::open) continue;
-    put->timing = {head->settings_version, now};
+    put->timing = {.version = head->settings_version, .asked_at = now, .changes_class = is_dated};
     if (sensor.name != put->facts.name) {
       put->timing->not_before = TRY(last_held(dataset, put->facts.name, sensor.id));
     }
@@ -292,8 +300,16 @@ void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing) {
   LabelChange& change =
       dataset.label_changes.push_back({sensor, labels_in(facts_of(*dataset.find(sensor))),
                                        timing.version, timing.asked_at, timing.not_before});
+  if (timing.changes_class) change.former_class = dataset.class_of(dataset.find(sensor)->group);
   if (dataset.archive) return fix(dataset, change, end_of_time);
   dataset.unfixed_changes.push_back(dataset.label_changes.size() - 1);
+}
+
+void note_lost_change_of_class(Dataset& dataset, SensorId sensor, Instant after) {
+  const Sensor& moved = *dataset.find(sensor);
+  LabelChange change{sensor, labels_in(facts_of(moved)), 0, after, after};
+  change.former_class = dataset.class_of(moved.group);
+  fix(dataset, dataset.label_changes.push_back(std::move(change)), after);
 }
 
 // The bound may lie well before the request. The change does not reach back so far, unless the

@@ -12,7 +12,7 @@
 namespace freezeframe::directory {
 
 // Marks those of `edits` that change labels, and adds the edit that tells their groups.
-Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now);
+Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now, bool dates_classes);
 
 // Whether it registers a name which the last sensor to bear it has yet to give up.
 bool awaits_a_name(const Catalog& catalog, const Change& change);
@@ -39,6 +39,7 @@ std::set<GroupId> groups_tied_by(const Catalog& catalog, const Edits& edits);
 
 // For applying those edits. The first comes before the sensor changes.
 void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing);
+void note_lost_change_of_class(Dataset& dataset, SensorId sensor, Instant after);
 void note_fixed(Dataset& dataset, const LabelsKnown& known);
 void note_reused_name(Dataset& dataset, SensorId sensor, Instant after);  // Till then, `NAME~ID`.
 

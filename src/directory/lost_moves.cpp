@@ -93,7 +93,7 @@ LostMoves::Paths LostMoves::find_lost(const Dataset& dataset) {
     if (!lost.contains(id) && next != listed.end()) {
       reached[id] = next - listed.begin();
     } else if (lost.contains(id) || is_ahead(dataset, to) || std::ranges::count(listed, to) == 0) {
-      lost[id].push_back(to);
+      lost[id].push_back({to, after});
     }
   }
   return lost;
@@ -114,12 +114,19 @@ Edits LostMoves::take_back(const Catalog& catalog, const Dataset& dataset, Group
   Paths rest = lost->second;
   for (auto& [sensor, path] : rest) {
     if (change.moves.size() == moves_per_entry) break;
-    if (!catalog.find(path.front())->removed) change.moves.push_back({sensor, path.front()});
+    if (!catalog.find(path.front().to)->removed) change.moves.push_back({sensor, path.front().to});
     path.pop_front();
   }
   std::erase_if(rest, [](const auto& each) { return each.second.empty(); });
-  Result<Edits> edits = decide(catalog, change, now);
+  Result<Edits> edits = decide(catalog, change, now, 0, false);
   if (!edits) return {};  // Whatever the reason, the same moves are tried again.
+  // The instant of a change of class is lost with it, and that of its move is the nearest.
+  for (Edit& edit : *edits) {
+    auto* put = std::get_if<PutSensor>(&edit);
+    if (put != nullptr &&
+        dataset.class_of(put->facts.group) != dataset.class_of(dataset.find(put->id)->group))
+      put->moved_after = lost->second.at(put->id).front().after;
+  }
   lost->second = std::move(rest);
   // Only once the last is back may readers trust the catalogue.
   if (auto* put = edits->empty() ? nullptr : std::get_if<PutDataset>(&edits->back())) {

@@ -34,7 +34,11 @@ class LostMoves {
   Edits take_back(const Catalog& catalog, const Dataset& dataset, GroupId group, Instant now);
 
  private:
-  using Paths = std::map<SensorId, std::deque<GroupId>>;
+  struct Step {
+    GroupId to{};
+    Instant after;
+  };
+  using Paths = std::map<SensorId, std::deque<Step>>;
 
   struct Shown {
     Nodes by;

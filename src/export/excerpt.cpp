@@ -125,6 +125,7 @@ Result<formats::Recording> Excerpt::Part::load() const {
 Result<Excerpt> read_excerpt(Reader& reader, Instant from, Instant to, ReadOptions options,
                              const EachPage& each, const AsBefore& as_before) {
   options.names_at = as_before.names_at;
+  options.classes_at = to;
   const CatalogView catalog = TRY(reader.catalog_at(to, options));
   const Dataset& dataset = *catalog.dataset;
   Excerpt excerpt{from, to, catalog.dataset};

@@ -18,9 +18,6 @@ constexpr std::uint64_t replayed_per_turn = 4096;
 constexpr std::uint64_t kept_per_gain = 4;
 constexpr std::uint64_t replayed_per_turn_max = 1 << 16;
 
-// A sensor's first records wait this long for its change of class, in case a group is out of reach.
-constexpr Duration class_change_wait = 2s;
-
 // A named gateway's stream leaves a silence from its last seal. In a slow class that can be long
 // before the move of its last sensor, which would have a gap in between.
 bool has_a_move_to_seal(const GroupState& group) {
@@ -551,12 +548,11 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
     if (stream().is_open() && std::ranges::count(context_.groups_of(sensor.id), group_.id) > 1)
       sealer_.guard_seal();
   } else if (sensor.claim == Claim::loading) {
-    const Dataset& dataset = *context_.dataset;
-    if (sensor.presence == Presence::here && !finishing_ && !sensor.moves_first_until &&
-        dataset.class_of(group_.id) != dataset.class_of(dataset.find(sensor.id)->group))
-      sensor.moves_first_until = context_.now.steady + class_change_wait;
     Writer::load(index, tail);
-    if (stream().found_absent(sensor.id)) sensor.absent_after = group_.sensors.latest_stamp(index);
+    if (const Instant latest = group_.sensors.latest_stamp(index);
+        stream().found_absent(sensor.id) ||
+        stream().awaits_record(sensor.id, std::max(latest, sensor.arrived_after + 1ns)))
+      sensor.absent_after = latest;
     const auto noted =
         tail != nullptr && sensor.carried ? last_move_in(context_, group_.id, *tail) : std::nullopt;
     if (!noted || noted->move->after < sensor.arrived_after) sealer_.note_arrival(index);
@@ -611,20 +607,6 @@ void GroupWriter::expect_after(std::uint32_t index, Instant after) {
   group_.drafts.open().hurry();
 }
 
-Instant GroupWriter::keep_for_move(std::uint32_t index, Instant sealed_there) {
-  const std::optional<Uptime> until = group_.sensors[index].moves_first_until;
-  if (!until) return end_of_time;
-  const Instant limit =
-      std::max(group_.waiting.seal_limit_of(group_.waiting.line_of(index)), group_.drafts.seal());
-  if (sealed_there <= limit && context_.now.steady < *until) return limit;
-  judge_before_move(index);
-  return end_of_time;
-}
-
-void GroupWriter::judge_before_move(std::uint32_t index) {
-  if (std::exchange(group_.sensors[index].moves_first_until, {})) group_.waiting.stir(index);
-}
-
 // Each note has all that the sensor's next writer needs, and a batch has a limit.
 bool GroupWriter::has_room_for_a_move() const {
   constexpr std::size_t moves_per_batch = 1024;
@@ -659,7 +641,6 @@ Migrant GroupWriter::release(const Departure& departure) {
   SensorState& sensor = migrant.state;
   group_.unheard.erase(sensor.id);
   sensor.moved_away = false;
-  sensor.moves_first_until.reset();
   sensor.stayed_until = beginning_of_time;
   sensor.arrived_after = departure.move.after;
   stay_in(sensor.stays, group_.id);

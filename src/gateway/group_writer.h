@@ -106,11 +106,6 @@ class GroupWriter final : public Writer {
 
   std::uint32_t add(const Sensor& sensor, SensorState::Presence presence) override;
 
-  // A sensor that is taken on in a class that it is to leave has its records kept for the new one,
-  // while that one's seal leaves them room. Gives how far that seal may go.
-  Instant keep_for_move(std::uint32_t index, Instant sealed_there);
-  void judge_before_move(std::uint32_t index);
-
   // Writes the pointer, and keeps the sensor's records from now on. It departs once that is acked.
   void note_move(std::uint32_t index, SensorNote::Move move);
   bool has_room_for_a_move() const;

@@ -100,10 +100,7 @@ void Core::advance_moves() {
     return move.to.writer == nullptr && logging_a_backlog.contains(places_[raw(sensor)].writer);
   };
   for (auto move = moves_.begin(); move != moves_.end();) {
-    const bool is_put_off = waits(move->first, move->second);
-    const bool is_over = !is_put_off && advance(move->first, move->second);
-    const Place from = places_[raw(move->first)];
-    if (is_put_off || is_over) from.live().judge_before_move(from.index);
+    const bool is_over = !waits(move->first, move->second) && advance(move->first, move->second);
     move = is_over ? moves_.erase(move) : std::next(move);
   }
   for (auto& [group, writer] : writers_) {
@@ -122,7 +119,6 @@ void Core::advance_moves() {
     const auto listed = writers_.find(group);
     if (listed != writers_.end()) {
       GroupWriter& to = listed->second;
-      to.sealer().pin(from.live().keep_for_move(from.index, to.drafts().seal()));
       // A script that fell idle now would keep its claim there, and neither move nor let go.
       if (to.stream().is_open() && to.stream().writer()->holds(sensor)) {
         from.writer->wake();
@@ -150,11 +146,6 @@ void Core::finish_writers() {
     const Place& from = places_[raw(each.first)];
     return from.writer->sensors().holds(from.index);
   };
-  const auto keeps_records = [this](const auto& each) {
-    const Place& from = places_[raw(each.first)];
-    return from.writer->sensors()[from.index].moves_first_until > context_.now.steady;
-  };
-  if (context_.policy.is_short_lived && std::ranges::any_of(moves_, keeps_records)) return;
   if (context_.policy.is_short_lived && context_.now.steady < finish_asked_at_ + last_moves_wait &&
       std::ranges::any_of(moves_, is_under_way)) {
     return;

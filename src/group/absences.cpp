@@ -73,9 +73,33 @@ void forget_if_full(Config& config) {
 
 void add_former(Config& config, const Absence& absence) {
   std::vector<FormerAbsences>& all = config.former_absences;
-  auto same = std::ranges::find(all, absence.sensors, &FormerAbsences::sensors);
-  if (same == all.end()) same = all.insert(same, {absence.sensors, {}});
+  auto same = std::ranges::find_if(all, [&](const FormerAbsences& former) {
+    return former.until_record == absence.until_record && former.sensors == absence.sensors;
+  });
+  if (same == all.end()) same = all.insert(same, {absence.sensors, {}, absence.until_record});
   same->spans.push_back({absence.from, absence.to});
+}
+
+// Replaces what each absence that goes on has of the sensors, which are sorted, by whatever `end`
+// adds to the list.
+void end_among(Config& config, const std::vector<SensorId>& sensors, const auto& end) {
+  std::vector<Absence> absences;
+  for (const Absence& absence : config.absences) {
+    Absence ending{{}, absence.from, absence.to, absence.until_record};
+    Absence rest = ending;
+    for (const SensorId sensor : absence.sensors) {
+      const bool ends = absence.to == end_of_time && std::ranges::binary_search(sensors, sensor);
+      (ends ? ending : rest).sensors.push_back(sensor);
+    }
+    if (!ending.sensors.empty()) end(std::move(ending), absences);
+    if (!rest.sensors.empty()) absences.push_back(std::move(rest));
+  }
+  config.absences = std::move(absences);
+}
+
+void add_until(Instant to, Absence absence, std::vector<Absence>& absences) {
+  absence.to = to;
+  if (absence.from < absence.to) absences.push_back(std::move(absence));
 }
 
 }  // namespace
@@ -98,7 +122,8 @@ void pack_absences(Config& config) {
 }
 
 // A reader of an earlier release does not say how far back it looks, so all the latest are given.
-std::vector<Stretch> absences_for(const Config& config, const RangeQuery& query) {
+std::vector<Stretch> absences_for(const Config& config, const RangeQuery& query,
+                                  bool until_record) {
   std::vector<Stretch> found;
   const auto add = [&](const std::vector<SensorId>& sensors, const Hold& span) {
     for (const SensorId sensor : sensors) {
@@ -109,11 +134,14 @@ std::vector<Stretch> absences_for(const Config& config, const RangeQuery& query)
   };
   for (const FormerAbsences& former : config.former_absences) {
     for (const Hold& span : former.spans) {
-      if (span.to > std::min(query.from, query.absences_from) && span.from < query.to)
+      if (former.until_record == until_record &&
+          span.to > std::min(query.from, query.absences_from) && span.from < query.to)
         add(former.sensors, span);
     }
   }
-  for (const Absence& absence : config.absences) add(absence.sensors, {absence.from, absence.to});
+  for (const Absence& absence : config.absences) {
+    if (absence.until_record == until_record) add(absence.sensors, {absence.from, absence.to});
+  }
   return found;
 }
 
@@ -133,17 +161,25 @@ void begin_absence(Config& config, const Stream& stream, std::vector<SensorId> a
   Absence absence{{}, stream.cut.seal};
   std::ranges::set_intersection(stream.claims, among, std::back_inserter(absence.sensors));
   if (absence.sensors.empty()) return;
+  end_among(config, absence.sensors, [&](Absence earlier, std::vector<Absence>& absences) {
+    const Instant to = earlier.until_record ? absence.from : end_of_time;
+    add_until(to, std::move(earlier), absences);
+  });
   config.absences.push_back(std::move(absence));
   pack_absences(config);
 }
 
-void note_found_absent(const Config& config, Stream& stream) {
-  for (const Absence& absence : config.absences) {
-    if (absence.to != end_of_time) continue;
-    std::ranges::set_intersection(stream.claims, absence.sensors,
-                                  std::back_inserter(stream.found_absent));
-  }
+void note_found_absent(Config& config, Stream& stream) {
+  end_among(config, stream.claims, [&](Absence absence, std::vector<Absence>& absences) {
+    if (absence.until_record) return absences.push_back(std::move(absence));
+    std::ranges::copy(absence.sensors, std::back_inserter(stream.found_absent));
+    const Instant claimed = std::max(absence.from, stream.cut.seal);
+    add_until(claimed, absence, absences);
+    if (config.level >= FeatureLevel::release_0_9)
+      absences.push_back({std::move(absence.sensors), claimed, end_of_time, true});
+  });
   std::ranges::sort(stream.found_absent);
+  pack_absences(config);
 }
 
 Instant start_of_listening(const Open& open, Instant clock) {
@@ -164,22 +200,14 @@ void note_restart(Config& config, const Stream& stream, Instant started) {
 }
 
 void end_absences(Config& config, const Stream& stream, Instant started) {
-  std::vector<Absence> absences;
-  for (const Absence& absence : config.absences) {
-    Absence ended{{}, absence.from, std::max(absence.from, stream.cut.seal)};
-    Absence rest{{}, absence.from, absence.to};
-    for (const SensorId sensor : absence.sensors) {
-      const bool back =
-          absence.to == end_of_time && std::ranges::binary_search(stream.claims, sensor);
-      (back ? ended : rest).sensors.push_back(sensor);
-    }
-    if (!ended.sensors.empty() && ended.from < ended.to) absences.push_back(ended);
+  end_among(config, stream.claims, [&](Absence absence, std::vector<Absence>& absences) {
+    const Instant claimed = std::max(absence.from, stream.cut.seal);
+    if (absence.until_record)
+      return add_until(std::max(claimed, started), std::move(absence), absences);
+    add_until(claimed, absence, absences);
     // It is kept apart, since a spool may yet bring records of that time.
-    if (!ended.sensors.empty() && ended.to < started)
-      absences.push_back({std::move(ended.sensors), ended.to, started});
-    if (!rest.sensors.empty()) absences.push_back(std::move(rest));
-  }
-  config.absences = std::move(absences);
+    add_until(started, {std::move(absence.sensors), claimed}, absences);
+  });
   pack_absences(config);
 }
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/fail.h"
+#include "gateway/live/notes.h"
 #include "group/absences.h"
 #include "node/instant_sums.h"
 #include "node/lost_spans.h"
@@ -61,6 +62,26 @@ std::vector<SensorId> still_absent(std::span<const Stretch> absences, const Rang
       sensors.insert(sensor);
   }
   return {sensors.begin(), sensors.end()};
+}
+
+// A sensor's last record in its former group may be stamped past its first ones here. A reader of
+// this group's class must know that, and must not need the former group to find out.
+void query_with_arrivals(History& history, GroupId group, PictureQuery query,
+                         History::Done<QueryAnswer> done) {
+  std::vector<SensorId> sensors = *query.sensors;
+  history.query(std::move(query), [&history, group, sensors = std::move(sensors),
+                                   done = std::move(done)](Result<QueryAnswer> answer) mutable {
+    if (!answer) return done(std::move(answer));
+    history.tails(std::move(sensors), [group, answer = std::move(answer), done = std::move(done)](
+                                          Result<std::vector<SensorTail>> tails) mutable {
+      if (!tails) return done(fail(std::move(tails.error())));
+      for (const SensorTail& tail : *tails) {
+        if (const auto arrival = gateway::arrival_in(group, tail))
+          answer->arrivals.push_back(*arrival);
+      }
+      done(std::move(answer));
+    });
+  });
 }
 
 // Adds each absent sensor's last record as a stretch. It may be above the frontier, where no read
@@ -329,6 +350,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     std::vector<SensorId> absent;
     if (scan != nullptr && !scan->steps.empty() && scan->sensors && !scan->after) {
       beside.absences = protocol::absences_for(*context_.replica.current(), *scan);
+      beside.until_record = protocol::absences_for(*context_.replica.current(), *scan, true);
       absent = still_absent(beside.absences, *scan);
       if (has_sensor_with_no_rate(*scan))
         beside.absences_unknown = context_.replica.current()->absences_unknown;
@@ -364,6 +386,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
         last_ = {std::move(shareable), reply.term, now_ + timing::combining_lasts, *answer};
       if (auto* page = std::get_if<RangeAnswer>(&answer->body)) {
         page->absences = std::move(beside.absences);
+        page->until_record = std::move(beside.until_record);
         page->absences_unknown = std::move(beside.absences_unknown);
         page->expired = std::move(beside.expired);
         turns_.on_page_sent(job.first.peer, !page->next, now_);
@@ -371,7 +394,13 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
       reply.answer = std::move(*answer);
       send(job.first.peer, std::move(reply));
     };
-    query_with_latest(context_.history, std::move(read.query), std::move(absent), std::move(done));
+    if (auto* asked = std::get_if<PictureQuery>(&read.query);
+        asked != nullptr && asked->lists_arrivals && asked->sensors) {
+      query_with_arrivals(context_.history, context_.group, std::move(*asked), std::move(done));
+    } else {
+      query_with_latest(context_.history, std::move(read.query), std::move(absent),
+                        std::move(done));
+    }
   }
   if (!waits_its_turn && !running_.contains(job)) return;
   ReadReply working = reply_to(ticket, Outcome::working);

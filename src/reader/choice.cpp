@@ -4,10 +4,12 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/fail.h"
 #include "base/glob.h"
 #include "directory/origins.h"
 #include "reader/aliases.h"
+#include "reader/class_history.h"
 #include "wire/angle_setting.h"
 
 namespace freezeframe::reads {
@@ -123,9 +125,25 @@ Result<std::vector<SensorId>> sensors_of_classes(const Dataset& dataset, const D
   if (wanted.classes.empty()) return ids;
   std::erase_if(ids,
                 [&](SensorId id) { return !dataset.was_in(wanted.classes, *dataset.find(id)); });
-  if (!ids.empty() || wanted.filter.takes_all()) return ids;
-  return fail(ErrorCode::not_found, "no sensor of class '{}' matches; `sensors` lists them",
-              fmt::join(wanted.classes, "' or '"));
+  if (ids.empty() && !wanted.filter.takes_all()) {
+    return fail(ErrorCode::not_found, "no sensor of class '{}' matches; `sensors` lists them",
+                fmt::join(wanted.classes, "' or '"));
+  }
+  CHECK(wanted.classes_at.has_value(), "a choice of classes has its instant");
+  const ClassHistory::Roll roll = ClassHistory(latest).roll(wanted.classes, *wanted.classes_at);
+  std::erase_if(ids, [&](SensorId id) { return roll.is_other(id); });
+  return ids;
+}
+
+// The last instant that has the same classes as `at`, so that one choice serves them all.
+Instant end_of_classes(const Dataset& dataset, Instant at) {
+  Instant end = Instant::max();
+  if (dataset.has_labels_of(at)) return end;
+  for (const LabelChange& change : dataset.label_changes) {
+    const Instant after = change.after.value_or(end_of_time);
+    if (!change.former_class.empty() && after >= at) end = std::min(end, after);
+  }
+  return end;
 }
 
 // Adds the sensors and the plan.
@@ -280,7 +298,11 @@ DatasetPtr Chooser::with_aliases(const DatasetPtr& latest,
   return dataset;
 }
 
-Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wanted& wanted) {
+Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wanted& given) {
+  std::optional<Wanted> of_classes;
+  if (!given.classes.empty())
+    of_classes.emplace(given).classes_at = end_of_classes(*stored, given.classes_at.value_or(at));
+  const Wanted& wanted = of_classes ? *of_classes : given;
   std::vector<std::string> globs = wanted.channels;
   for (const ChannelAlias& alias : wanted.aliases) globs.push_back(alias.glob);
   TRY(check_patterns(globs));

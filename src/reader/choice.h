@@ -26,7 +26,9 @@ struct Wanted {
   // Globs of the filter that count as patterns although each is a sensor's name.
   std::vector<std::string> also_patterns;
   bool counts = false;
-  std::vector<std::string> classes;  // Only the sensors that are in one of these, or ever were.
+  // Only the sensors that are in one of these. After a change with no instant, those that ever
+  // were.
+  std::vector<std::string> classes;
   std::vector<ChannelAlias> aliases;
   std::optional<Instant> names_at;
   std::vector<std::string> referred;  // The sensors that its expressions name.
@@ -35,6 +37,7 @@ struct Wanted {
   bool binds_channels = false;
   Unrecorded unrecorded;
   Kin kin = Kin::none;
+  std::optional<Instant> classes_at;
   bool operator==(const Wanted&) const = default;
 };
 

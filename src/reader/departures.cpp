@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "reader/placement.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -13,7 +12,8 @@ Instant omitted_through(const std::vector<Omission>& omissions, SensorId sensor)
   return run != omissions.end() && run->first <= sensor ? run->through : beginning_of_time;
 }
 
-// A run of retired sensors that has this one is split around it.
+}  // namespace
+
 void add_omission(std::vector<Omission>& omissions, SensorId sensor, Instant through) {
   if (omitted_through(omissions, sensor) >= through) return;
   auto place = std::ranges::lower_bound(omissions, sensor, {}, &Omission::last);
@@ -28,18 +28,21 @@ void add_omission(std::vector<Omission>& omissions, SensorId sensor, Instant thr
   omissions.insert(place, {sensor, sensor, through});
 }
 
-}  // namespace
-
-std::vector<Departure> missed_departures(const std::vector<Part>& parts,
+std::vector<Departure> missed_departures(const Parts& parts, const ClassHistory::Roll* roll,
                                          const std::function<bool(GroupId)>& is_outside) {
   std::vector<Departure> missed;
-  const auto* first = parts.empty() ? nullptr : std::get_if<PictureQuery>(&parts[0].question.query);
+  const auto own = std::ranges::find_if_not(parts, is_outside,
+                                            [](const Part& part) { return part.question.group; });
+  const auto* first =
+      own == parts.end() ? nullptr : std::get_if<PictureQuery>(&own->question.query);
   if (first == nullptr || first->last_only) return missed;
   std::map<SensorId, Instant> left;
   for (const Part& part : parts) {
     for (const MovedSensor& move : part.answer.content.moves) {
       const Instant through = std::max(move.after, move.last);
-      if (through >= first->at || !is_outside(move.group)) continue;
+      if (through >= first->at || !is_outside(move.group) ||
+          (roll != nullptr && roll->lists(move.sensor)))
+        continue;
       Instant& latest = left.try_emplace(move.sensor, through).first->second;
       latest = std::max(latest, through);
     }
@@ -60,11 +63,12 @@ std::vector<Departure> missed_departures(const std::vector<Part>& parts,
   return missed;
 }
 
-void Departures::omit(GroupId group, PictureQuery& query) const {
+void Departures::omit(GroupId group, const ClassHistory::Roll* roll, PictureQuery& query) const {
   if (query.last_only) return;
   for (auto each = known_.lower_bound({group, {}, Instant::min()});
        each != known_.end() && each->group == group; ++each) {
-    if (each->from < query.at) add_omission(query.omissions, each->sensor, each->through);
+    if (each->from < query.at && (roll == nullptr || !roll->lists(each->sensor)))
+      add_omission(query.omissions, each->sensor, each->through);
   }
 }
 

@@ -31,12 +31,34 @@ std::span<const Item> those_of(SensorId sensor, const std::vector<Item>& items) 
 
 auto place_of(const Gap& gap) { return std::pair(gap.sensor, gap.from); }
 
+// A script that comes and goes with no record leaves one gap. Two silences of a gateway stay apart.
+std::vector<Silence> joined(std::vector<Silence> silences) {
+  using enum Silence::Kind;
+  std::erase_if(silences, [](const Silence& each) { return each.from >= each.to; });
+  std::ranges::sort(silences, {},
+                    [](const Silence& each) { return std::pair(each.sensor, each.from); });
+  std::vector<Silence> whole;
+  for (const Silence& next : silences) {
+    Silence* last = whole.empty() ? nullptr : &whole.back();
+    if (last == nullptr || last->sensor != next.sensor || last->to < next.from ||
+        last->kind == ended_by_record ||
+        (last->kind == of_a_gateway && next.kind == of_a_gateway)) {
+      whole.push_back(next);
+    } else if (next.to >= last->to) {
+      last->to = next.to;
+      last->kind = next.kind;
+    }
+  }
+  return whole;
+}
+
 }  // namespace
 
 GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from,
                      Instant to, std::vector<std::string> classes)
     : dataset_(dataset),
       classes_(std::move(classes)),
+      roll_(ClassHistory(dataset).roll(classes_, to)),
       query_{.from = from, .to = to, .records_max = page_records_max} {
   for (const SensorId sensor : sensors) {
     Duration step_max = step_max_of(*dataset.find(sensor));
@@ -101,6 +123,8 @@ Result<std::optional<RangePosition>> GapFinder::add_page(GroupId group, const An
     latest = std::max(latest, stretch.last);
   }
   for (const Stretch& absence : page->absences) absences_.push_back({absence, group});
+  for (const Stretch& absence : page->until_record)
+    absences_.push_back({absence, group, Silence::Kind::until_record});
   for (const Hold& span : page->absences_unknown)
     may_lack_silences_ |= span.to > query_.from && span.from < query_.to;
   std::ranges::copy(answer.content.moves, std::back_inserter(moves_));
@@ -119,6 +143,7 @@ std::set<SensorId> GapFinder::left_classes() const {
 
 // The first time that it did so after its record with this stamp.
 Instant GapFinder::left_classes_at(SensorId sensor, Instant stamp) const {
+  if (roll_.is_member(sensor)) return end_of_time;
   for (const MovedSensor& move : those_of(sensor, moves_)) {
     const Instant left = std::max(move.after, move.last);
     if (left >= stamp && !dataset_.is_in(classes_, move.group)) return left;
@@ -161,13 +186,22 @@ void GapFinder::add_absent(const Sensor& sensor, const Absent& absent,
   const auto known = latest_.find(sensor.id);
   const Instant latest = known != latest_.end() ? known->second : beginning_of_time;
   const auto stay_until = [&](Instant left) {
+    // A script that claims a sensor ahead of its arrival has it from another group.
+    if (absent.kind == Silence::Kind::until_record && arrived >= absent.stretch.first) return;
     const Silence silence{sensor.id,
                           std::max(absent.stretch.first, arrived),
                           std::min(absent.stretch.last, left),
                           latest,
                           absent.group,
-                          absent.stretch.last};
-    if (group == absent.group && silence.from < silence.to) silences.push_back(silence);
+                          absent.stretch.last,
+                          false,
+                          absent.kind};
+    // The group that would list a member's arrival is not asked once it has a record here.
+    const bool may_have_arrived = left == end_of_time && roll_.is_member(sensor.id) &&
+                                  !dataset_.is_in(classes_, group) &&
+                                  dataset_.is_in(classes_, absent.group);
+    if ((group == absent.group || may_have_arrived) && silence.from < silence.to)
+      silences.push_back(silence);
   };
   for (const MovedSensor& move : those_of(sensor.id, moves_)) {
     if (move.group == group) continue;  // Every page lists it.
@@ -178,13 +212,13 @@ void GapFinder::add_absent(const Sensor& sensor, const Absent& absent,
   stay_until(end_of_time);
 }
 
-std::vector<Silence> GapFinder::silences(Instant from, Instant to) {
+std::vector<Silence> GapFinder::silences(Instant from, Instant to, Silence::Kind kind) {
   std::ranges::sort(moves_, {},
                     [](const MovedSensor& move) { return std::pair(move.sensor, move.after); });
   std::vector<Silence> found;
   for (const Absent& absent : absences_) {
     const Sensor* sensor = dataset_.find(absent.stretch.sensor);
-    if (sensor == nullptr || step_max_of(*sensor) != any_step) continue;
+    if (absent.kind != kind || sensor == nullptr || step_max_of(*sensor) != any_step) continue;
     if (sensor->retired && absent.stretch.last == end_of_time) continue;
     if (absent.stretch.last > from && absent.stretch.first < to) add_absent(*sensor, absent, found);
   }
@@ -192,14 +226,14 @@ std::vector<Silence> GapFinder::silences(Instant from, Instant to) {
   return found;
 }
 
-std::vector<Gap> GapFinder::finish(Instant end, std::span<const Silence> silences) {
+std::vector<Gap> GapFinder::finish(Instant end, std::vector<Silence> silences) {
   std::vector<Gap> gaps;
   const std::vector<Stretch> all = stretches_.take();
   for (const SensorId id : *query_.sensors) {
     const Sensor& sensor = *dataset_.find(id);
     if (step_max_of(sensor) != any_step) add_missed(sensor, those_of(id, all), end, gaps);
   }
-  for (const Silence& silence : silences) {
+  for (const Silence& silence : joined(std::move(silences))) {
     for (const Hold& part : in_service(silence.sensor, {silence.from, silence.to})) {
       const Gap gap{silence.sensor, std::max(part.from, query_.from), std::min(part.to, query_.to),
                     0, false};

@@ -15,6 +15,12 @@ constexpr std::size_t gaps_max = 1 << 22;
 // A time in which a sensor with no rate had no gateway, as its group remembers it. It is not cut to
 // any span. It begins at the gateway's last seal, which the sensor's records can be far ahead of.
 struct Silence {
+  enum class Kind : std::uint8_t {
+    of_a_gateway,
+    until_record,     // A script had the sensor from `from`, so its first record ends it.
+    ended_by_record,  // Such a one, once that record has been found at `to`.
+  };
+
   SensorId sensor{};
   Instant from;
   Instant to;
@@ -22,6 +28,7 @@ struct Silence {
   GroupId group{};
   Instant ended_there = end_of_time;  // Past `to`, if the sensor left that group first.
   bool in_doubt = false;  // Records that it may have had are gone, so its gap may begin later.
+  Kind kind = Kind::of_a_gateway;
 
   // Its records are known once this is stable.
   Instant settled_at() const { return to == end_of_time ? latest : to; }
@@ -30,7 +37,8 @@ struct Silence {
 class GapFinder {
  public:
   // `sensors` are sorted, and the dataset has them. It must outlive this.
-  // If only some `classes` are asked, the time that a sensor spent in others is no gap.
+  // If only some `classes` are asked, the time that a sensor's records were in others is no gap,
+  // unless the catalogue has it in those classes at `to`.
   GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from, Instant to,
             std::vector<std::string> classes = {});
 
@@ -54,18 +62,20 @@ class GapFinder {
   std::set<SensorId> left_classes() const;
 
   // Those that meet (from, to], once every page has been added.
-  std::vector<Silence> silences(Instant from, Instant to);
+  std::vector<Silence> silences(Instant from, Instant to,
+                                Silence::Kind kind = Silence::Kind::of_a_gateway);
 
   // By sensor, then by time. No gap is open past `end`, where an archive's records end.
   //
   // The time before a sensor's first record is among them, as not `final`: it is a gap only if it
   // turns out to have late records.
-  std::vector<Gap> finish(Instant end, std::span<const Silence> silences);
+  std::vector<Gap> finish(Instant end, std::vector<Silence> silences);
 
  private:
   struct Absent {
     Stretch stretch;
     GroupId group{};
+    Silence::Kind kind = Silence::Kind::of_a_gateway;
   };
 
   void find_retirements();
@@ -77,6 +87,7 @@ class GapFinder {
 
   const Dataset& dataset_;
   std::vector<std::string> classes_;
+  ClassHistory::Roll roll_;  // Its members' records are read in any class.
   RangeQuery query_;
   Stretches stretches_{query_.steps};
   std::vector<Absent> absences_;

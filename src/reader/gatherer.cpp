@@ -5,6 +5,8 @@
 #include "base/check.h"
 #include "base/fail.h"
 #include "reader/given_way.h"
+#include "reader/late.h"
+#include "reader/matcher.h"
 #include "wire/picture_part.h"
 #include "wire/records_encoding.h"
 
@@ -63,10 +65,15 @@ void Gatherer::attempt(Request request) {
   if (++request.attempts > attempts_max) {
     return request.receiver->finish(fail(ErrorCode::unavailable, "the groups keep changing"));
   }
+  std::vector<SensorId> unasked;
   Result<Parts> parts = update([&](Placement& known) {
     request.version = known.version();
-    return known.plan(request.query, request.terms.classes);
+    if (goes_by_membership(request.query, request.terms))
+      unasked = known.membership().prepare(request.query, request.terms.classes, request.reach);
+    return unasked.empty() ? known.plan(request.query, request.terms.classes, request.reach)
+                           : Parts();
   });
+  if (!unasked.empty()) return ask_own_groups(std::move(request), std::move(unasked));
   if (!parts) {
     RARE_PATH("read: a group that the catalogue lacks");
     return refresh_and_retry(std::move(request), std::move(parts.error()));
@@ -74,6 +81,8 @@ void Gatherer::attempt(Request request) {
   request.terms.wide = parts->size() > direct_groups_max && !revision_of(request.query);
   if (const Part* part = laggard_among(*parts, request))
     return ask_first(*part, std::move(request));
+  const auto& roll = request.reach.roll;
+  request.receiver->leave_out(roll ? std::span(roll->others) : std::span<const SensorId>());
   request.receiver->begin(*parts);
   if (parts->empty()) return request.receiver->finish(std::move(parts));
 
@@ -85,8 +94,66 @@ void Gatherer::attempt(Request request) {
                      [this, shared, part](Result<Answer> answer) {
                        on_page(shared, part, std::move(answer), nullptr);
                      }});
+    // A collector gathers one instant of its whole share.
+    if (ReadTerms& terms = tasks.back().terms;
+        !shared->request.reach.sought.empty() &&
+        instant_needed(tasks.back().question.query) != instant_needed(shared->request.query))
+      terms.wide = terms.live = false;
   }
   dispatcher_.dispatch(std::move(tasks));
+}
+
+// A member that has a record there needs no other class, which may be down.
+void Gatherer::ask_own_groups(Request request, std::vector<SensorId> members) {
+  RARE_PATH("read: a member that may not have arrived");
+  const PictureQuery query{.at = span_needed(request.query, request.terms.classes).from,
+                           .sensors = members,
+                           .lists_arrivals = true};
+  ReadTerms terms = request.terms;
+  terms.classes = {.names = terms.classes.names, .with_departed = true, .by_groups = true};
+  auto go_on = [this, request = std::move(request),
+                members = std::move(members)](const Result<Parts>& picture) mutable {
+    // The late log waits for no instant, and rollups outlast pictures.
+    if (!picture && !is_gone(picture) && !std::holds_alternative<LateQuery>(request.query))
+      return request.receiver->finish(fail(picture.error()));
+    Result<std::vector<SensorId>> rest = update([&](Placement& known) {
+      return known.membership().take_own_picture(request.terms.classes, std::move(members),
+                                                 picture ? &*picture : nullptr, request.reach);
+    });
+    if (!rest) return request.receiver->finish(fail(std::move(rest.error())));
+    rest->empty() ? attempt(std::move(request))
+                  : ask_for_moves(std::move(request), std::move(*rest));
+  };
+  query.at > beginning_of_time ? gather(query, terms, std::move(go_on)) : go_on(Parts());
+}
+
+// The question for a revision is answered at once, with every move and the group's frontier.
+void Gatherer::ask_for_moves(Request request, std::vector<SensorId> members) {
+  const Instant end = span_needed(request.query, request.terms.classes).to;
+  const LateQuery query = revision_query(end, members);
+  ReadTerms terms = request.terms;
+  terms.classes = {};
+  gather(query, terms,
+         [this, end, request = std::move(request),
+          members = std::move(members)](Result<Parts> listed) mutable {
+           if (!listed) {
+             listed.error().message += fmt::format(
+                 "; sensor {} has changed class, and may have records for this read in another",
+                 raw(members.front()));
+             return request.receiver->finish(std::move(listed));
+           }
+           update([&](Placement& known) {
+             known.membership().take_moves(request.terms.classes, end, members, *listed,
+                                           request.reach);
+           });
+           attempt(std::move(request));
+         });
+}
+
+void Gatherer::fetch_classes(Request request) {
+  RARE_PATH("read: a change of class that the catalogue lacks");
+  if (++request.fetches > fetches_max) return request.receiver->finish(catalog_too_old());
+  dispatcher_.refresh_within(request.terms, [this, request] { attempt(request); });
 }
 
 const Part* Gatherer::laggard_among(const Parts& parts, const Request& request) const {
@@ -165,18 +232,32 @@ void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answ
 
 void Gatherer::conclude(Attempt& last) {
   CHECK(!last.failed, "a read that has failed at one group never concludes");
-  if (last.unanswered) {
-    // Perhaps the whole roster has been replaced since the reader last heard from it.
-    refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
-  } else if (update([&](Placement& known) {
-               return known.confirm(last.parts, last.request.terms.classes);
-             })) {
-    if (is_wide_picture(last.request.query, last.request.terms)) refused_in_a_row_ = 0;
-    finish_or_seek_rivals(std::move(last.request), std::move(last.parts));
-  } else {
+  // Perhaps the whole roster has been replaced since the reader last heard from it.
+  if (last.unanswered)
+    return refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
+  Request& request = last.request;
+  const Classes& classes = request.terms.classes;
+  bool knows_classes = true;
+  const bool is_whole = update([&](Placement& known) {
+    if (!known.confirm(last.parts, classes, request.reach)) return false;
+    if (!goes_by_membership(request.query, request.terms)) return true;
+    knows_classes = known.membership().is_new_enough(request.query, classes, last.parts);
+    return knows_classes &&
+           known.membership().confirm(request.query, classes, last.parts, request.reach);
+  });
+  if (!knows_classes) return fetch_classes(std::move(request));
+  if (!is_whole) {
     RARE_PATH("read: repeated with a newer placement");
-    attempt(std::move(last.request));
+    return attempt(std::move(request));
   }
+  if (is_wide_picture(request.query, request.terms)) refused_in_a_row_ = 0;
+  if (const auto& roll = request.reach.roll) {
+    for (Part& part : last.parts) {
+      std::erase_if(part.answer.content.late_sensors,
+                    [&](SensorId sensor) { return roll->is_other(sensor); });
+    }
+  }
+  finish_or_seek_rivals(std::move(request), std::move(last.parts));
 }
 
 void Gatherer::finish_or_seek_rivals(Request request, Parts parts) {
@@ -188,6 +269,8 @@ void Gatherer::finish_or_seek_rivals(Request request, Parts parts) {
   if (moved.empty()) return request.receiver->finish(std::move(parts));
   request.sought_rivals = true;
   request.terms.wait = {};  // It takes as long as the rows need.
+  if (Classes& classes = request.terms.classes; !classes.empty())
+    classes.since = span_needed(request.query, classes).from;
   find_given_way(*this, request.query, std::move(moved), parts, request.terms,
                  [this, request, parts](Result<RowsGivenWay> found) mutable {
                    if (!found) return request.receiver->finish(fail(std::move(found.error())));

@@ -38,6 +38,10 @@ class Receiver {
   // Starts an attempt. There is another if the answers show that the placement was out of date.
   virtual void begin(const Parts& /*parts*/) {}
 
+  // Comes before `begin`. A range that selects no sensors may then have records of the `others`,
+  // which the receiver must drop.
+  virtual void leave_out(std::span<const SensorId> /*others*/) {}
+
   // For work that need not wait for the last answer. Askers may call it side by side, for
   // different parts, and even after `finish` has been given an error.
   virtual Result<> take(std::size_t /*part*/, const Answer& /*answer*/) { return {}; }
@@ -76,10 +80,15 @@ class Gatherer {
     std::uint64_t version = 0;  // Of the placement, at the latest attempt.
     bool sought_rivals = false;
     bool asked_laggard = false;
+    Reach reach;
+    unsigned fetches = 0;  // Of the catalogue, for a change of class.
   };
   struct Attempt;
 
   void attempt(Request request);
+  void ask_own_groups(Request request, std::vector<SensorId> members);
+  void ask_for_moves(Request request, std::vector<SensorId> members);
+  void fetch_classes(Request request);
   const Part* laggard_among(const Parts& parts, const Request& request) const;
   void ask_first(const Part& part, Request request);
   void on_page(const std::shared_ptr<Attempt>& attempt, std::size_t part, Result<Answer> answer,

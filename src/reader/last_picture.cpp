@@ -67,6 +67,7 @@ Bytes LastPicture::form_of(const Parts& parts) {
     writer.put(part.question.group);
     writer.put(part.question.life);
     writer.put(std::get<PictureQuery>(part.question.query).omissions);
+    writer.put(std::get<PictureQuery>(part.question.query).sensors);
   }
   return form;
 }

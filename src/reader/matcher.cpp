@@ -168,7 +168,12 @@ void Matcher::judge_newcomers(const MatchPtr& match) {
     return match->done(choice);
   std::vector<SensorId> sensors =
       choice ? (*choice)->sensors : match->asked.value_or(match->dataset->select({}));
-  std::erase_if(sensors, [&](SensorId id) { return raw(id) >= match->needs.sensors; });
+  // The groups that were asked may have no record of a sensor that has changed class.
+  std::erase_if(sensors, [&](SensorId id) {
+    if (raw(id) < match->needs.sensors) return false;
+    const Sensor* sensor = match->dataset->find(id);
+    return sensor == nullptr || match->wanted.classes.empty() || sensor->former_groups.empty();
+  });
   if (sensors.empty()) return conclude(match, SensorId{0});
   std::unique_lock lock(mutex_);
   const std::map<SensorId, Instant>& in_classes = recorded_by_[match->terms.classes.names];

@@ -63,6 +63,7 @@ void Placement::absorb(const Catalog& catalog, const Dataset& dataset) {
   });
   absorbed_ = dataset.sensors;
   life_ = dataset.life;
+  membership_.absorb(dataset);
   for (const GroupId id : dataset.groups) {
     if (const Group* group = catalog.find(id)) {
       add_group(id, Nodes(group->roster.begin(), group->roster.end()), dataset.class_of(id));
@@ -95,27 +96,45 @@ Result<> Placement::check_known(const Classes& classes) const {
   return {};
 }
 
-Result<Parts> Placement::plan(Query query, const Classes& classes) const {
-  TRY(check_known(classes));
+Placement::Shares Placement::shares_of(const Selection& wanted, const Classes& classes,
+                                       const Reach& reach) const {
   const auto is_left_out = [&](GroupId group) { return is_outside(group, classes); };
+  Shares shares{.everywhere = !wanted || !classes.empty()};
+  for (const SensorId sensor : wanted ? std::span(*wanted) : std::span<const SensorId>()) {
+    // Only a group that is not asked could say where the sensor went from there.
+    if (const Groups* groups = groups_of(sensor); groups != nullptr &&
+                                                  std::ranges::none_of(*groups, is_left_out) &&
+                                                  !(reach.roll && reach.roll->lists(sensor))) {
+      for (const GroupId group : *groups) shares.sensors[group].push_back(sensor);
+      continue;
+    }
+    // The groups are asked even if it is in another class, since they say whether that still holds.
+    const bool is_wanted = !reach.roll || !reach.roll->is_other(sensor);
+    for (const auto& [group, roster] : rosters_) {
+      if (is_left_out(group)) continue;
+      std::vector<SensorId>& share = shares.sensors[group];
+      if (is_wanted) share.push_back(sensor);
+    }
+    shares.everywhere = true;
+  }
+  for (const SensorId sensor : reach.sought) {
+    const Groups* groups = groups_of(sensor);
+    CHECK(groups != nullptr, "a sensor is sought that was never placed");
+    for (const GroupId group : *groups) {
+      if (is_left_out(group)) shares.sensors[group].push_back(sensor);
+    }
+  }
+  return shares;
+}
+
+Result<Parts> Placement::plan(Query query, const Classes& classes, const Reach& reach) const {
+  TRY(check_known(classes));
   Selection* selection = selection_of(query);
   const Selection wanted = selection != nullptr ? std::exchange(*selection, {}) : Selection();
 
   ChannelPlan* plan = wanted ? plan_of(query) : nullptr;
   const ChannelPlan whole_plan = plan != nullptr ? std::move(*plan) : ChannelPlan();
-
-  std::map<GroupId, std::vector<SensorId>> shares;
-  bool everywhere = !wanted || !classes.empty();
-  for (const SensorId sensor : wanted ? std::span(*wanted) : std::span<const SensorId>()) {
-    // Only a group that is not asked could say where the sensor went from there.
-    if (const Groups* groups = groups_of(sensor);
-        groups != nullptr && std::ranges::none_of(*groups, is_left_out)) {
-      for (const GroupId group : *groups) shares[group].push_back(sensor);
-    } else {
-      for (const auto& [group, roster] : rosters_) shares[group].push_back(sensor);
-      everywhere = true;
-    }
-  }
+  Shares shares = shares_of(wanted, classes, reach);
 
   auto* picture = std::get_if<PictureQuery>(&query);
   std::map<GroupId, std::vector<Omission>> omissions;
@@ -124,29 +143,41 @@ Result<Parts> Placement::plan(Query query, const Classes& classes) const {
     CHECK(groups != nullptr, "a sensor is omitted that was never placed");
     for (const GroupId group : *groups) omissions[group].push_back(each);
   }
+  if (picture != nullptr && !wanted && reach.roll) {
+    for (const SensorId sensor : reach.roll->others) {
+      for (const GroupId group : *groups_of(sensor)) {
+        if (!is_outside(group, classes)) add_omission(omissions[group], sensor, end_of_time);
+      }
+    }
+  }
 
   const auto departures = departures_.find(classes.names);
   const bool has_departures =
       picture != nullptr && !classes.with_departed && departures != departures_.end();
 
   Parts parts;
-  parts.reserve(wanted ? shares.size() : rosters_.size());
+  parts.reserve(wanted ? shares.sensors.size() : rosters_.size());
   for (const auto& [group, roster] : rosters_) {
-    if ((wanted && !shares.contains(group)) || is_left_out(group)) continue;
+    const bool is_own = !is_outside(group, classes);
+    if ((wanted || !is_own) && !shares.sensors.contains(group)) continue;
     if (roster.empty()) {
       return fail(ErrorCode::unavailable,
                   "group {} is new, and the directory has not said where it is", raw(group));
     }
     if (!omissions.empty() || has_departures) picture->omissions = omissions[group];
-    if (has_departures) departures->second.omit(group, *picture);
+    if (has_departures) departures->second.omit(group, reach.roll.get(), *picture);
     const auto listed = listed_.find(group);
-    const std::uint32_t groups_known = listed != listed_.end() ? listed->second : 0;
+    const std::uint32_t groups_known = !is_own || !shares.everywhere ? UINT32_MAX
+                                       : listed != listed_.end()     ? listed->second
+                                                                     : 0;
     const auto add = [&, &group = group, &roster = roster](std::vector<SensorId> share) {
       if (plan != nullptr) *plan = plan_for(whole_plan, share);
-      if (wanted) *selection = std::move(share);
-      parts.push_back({{group, roster, query, everywhere ? groups_known : UINT32_MAX, life_}});
+      Query asked = is_own ? query : reach.for_other_class(group, query);
+      if (wanted || !is_own) *selection_of(asked) = std::move(share);
+      parts.push_back({{group, roster, std::move(asked), groups_known, life_}});
     };
-    std::vector<SensorId> share = wanted ? std::move(shares[group]) : std::vector<SensorId>();
+    std::vector<SensorId> share;
+    if (wanted || !is_own) share = std::move(shares.sensors[group]);
     if (auto whole = take_whole(share, whole_plan); !whole.empty()) add(std::move(whole));
     add(std::move(share));
   }
@@ -171,7 +202,7 @@ bool Placement::all_were_asked(SensorId sensor, const Parts& parts, const Classe
          });
 }
 
-bool Placement::confirm(const Parts& parts, const Classes& classes) {
+bool Placement::confirm(const Parts& parts, const Classes& classes, const Reach& reach) {
   bool whole = true;
   for (const Part& part : parts) {
     for (const GroupId group : part.answer.groups) {
@@ -186,18 +217,26 @@ bool Placement::confirm(const Parts& parts, const Classes& classes) {
     omissions_version_ = std::max(omissions_version_, part.answer.content.omissions_version);
     for (const MovedSensor& move : part.answer.content.moves) {
       if (revision_of(part.question.query)) moved_.insert(move.sensor);
+      if (reach.roll && reach.roll->is_other(move.sensor) && !is_outside(move.group, classes) &&
+          std::ranges::count(*groups_of(move.sensor), move.group) == 0) {
+        place(move.sensor, move.group);  // That group was not asked to omit it.
+        whole = false;
+      }
       const auto has_it = [&](const Part& there) { return asks_for(there, move.sensor); };
       if (std::ranges::any_of(parts_of(parts, move.group), has_it)) continue;
       // A sensor that has left the classes may have come back to any of their groups.
-      if (is_outside(move.group, classes) && all_were_asked(move.sensor, parts, classes)) continue;
+      if (is_outside(move.group, classes) &&
+          !std::ranges::binary_search(reach.sought, move.sensor) &&
+          all_were_asked(move.sensor, parts, classes))
+        continue;
       whole = false;
       rosters_.try_emplace(move.group);
       if (groups_of(move.sensor) != nullptr) place(move.sensor, move.group);
     }
   }
   if (!whole || classes.empty() || classes.with_departed) return whole;
-  const std::vector<Departure> missed =
-      missed_departures(parts, [&](GroupId group) { return is_outside(group, classes); });
+  const std::vector<Departure> missed = missed_departures(
+      parts, reach.roll.get(), [&](GroupId group) { return is_outside(group, classes); });
   for (const Departure& departure : missed) departures_[classes.names].add(departure);
   return missed.empty();
 }

@@ -7,16 +7,9 @@
 
 #include "freezeframe/catalog.h"
 #include "reader/departures.h"
-#include "reader/question.h"
+#include "reader/membership.h"
 
 namespace freezeframe::reads {
-
-// A question, and in time its answer.
-struct Part {
-  Question question;
-  Answer answer;
-};
-using Parts = std::vector<Part>;
 
 // It only ever grows: asking one group too many changes no answer.
 class Placement {
@@ -39,19 +32,27 @@ class Placement {
   // The query's selection is sorted. Fails with `unavailable` if a group's roster is not known, and
   // with `not_found` if a class is not. A group has two parts if only some of its sensors have
   // thresholds.
-  Result<Parts> plan(Query query, const Classes& classes = {}) const;
+  Result<Parts> plan(Query query, const Classes& classes = {}, const Reach& reach = {}) const;
 
   // Those of the selection that may have records in more than one group. Rising.
   std::vector<SensorId> moved_among(const Selection& sensors) const;
 
   // Learns from the answers, and returns whether every group that matters was asked.
-  bool confirm(const Parts& parts, const Classes& classes = {});
+  bool confirm(const Parts& parts, const Classes& classes = {}, const Reach& reach = {});
+
+  Membership& membership() { return membership_; }
 
  private:
   using Groups = boost::container::small_vector<GroupId, 2>;
 
+  struct Shares {
+    std::map<GroupId, std::vector<SensorId>> sensors;
+    bool everywhere = false;  // So the groups that the anchors list matter.
+  };
+
   const Groups* groups_of(SensorId sensor) const;
   bool is_outside(GroupId group, const Classes& classes) const;
+  Shares shares_of(const Selection& wanted, const Classes& classes, const Reach& reach) const;
   Result<> check_known(const Classes& classes) const;
   bool all_were_asked(SensorId sensor, const Parts& parts, const Classes& classes) const;
 
@@ -63,6 +64,7 @@ class Placement {
   std::map<GroupId, std::string> classes_;   // Of those that have a roster.
   std::map<GroupId, std::uint32_t> listed_;  // How many groups each anchor has listed.
   std::map<std::vector<std::string>, Departures> departures_;  // By the classes that are read.
+  Membership membership_;
   std::vector<Groups> groups_by_sensor_;
   std::set<SensorId> moved_;
   SharedVector<Sensor> absorbed_;

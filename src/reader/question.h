@@ -6,10 +6,14 @@
 
 namespace freezeframe::reads {
 
-// Those whose groups a read asks.
+// Those whose sensors a read has.
 struct Classes {
   std::vector<std::string> names;  // None stands for all.
-  bool with_departed = false;      // Their pictures also show the sensors that have left them.
+  // Their pictures also show the sensors that have left them by a change with no instant.
+  bool with_departed = false;
+  std::optional<Instant> at;     // Whose members it has, if not those of the query's last instant.
+  std::optional<Instant> since;  // It also asks each group that may have their records past this.
+  bool by_groups = false;        // It has whatever their own groups have, and asks no other.
   bool operator==(const Classes&) const = default;
 
   bool empty() const { return names.empty(); }

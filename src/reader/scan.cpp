@@ -2,7 +2,9 @@
 
 #include <numeric>
 
+#include "base/check.h"
 #include "base/fail.h"
+#include "wire/records_encoding.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -61,6 +63,37 @@ std::shared_ptr<Scan> Scan::start(Gatherer& gatherer, Query query,
   return scan;
 }
 
+void Scan::leave_out(std::span<const SensorId> others) {
+  left_out_.assign(others.empty() ? 0 : raw(others.back()) + 1UL, false);
+  for (const SensorId sensor : others) left_out_[raw(sensor)] = true;
+}
+
+// Only the pages from around a change of class have such records.
+Result<> Scan::drop_left_out(Arrived& page) const {
+  const auto is_kept = [&](std::uint32_t row) {
+    const std::size_t sensor = raw(page.records.key(row).sensor);
+    return sensor >= left_out_.size() || !left_out_[sensor];
+  };
+  std::uint32_t row = 0;
+  while (row < page.records.size() && is_kept(row)) ++row;
+  if (row == page.records.size()) return {};
+  std::vector<std::uint32_t> rows;
+  std::vector<Verdict> reasons;
+  for (row = 0; row < page.records.size(); ++row) {
+    if (!is_kept(row)) continue;
+    rows.push_back(row);
+    if (!page.reasons.empty()) reasons.push_back(page.reasons[row]);
+  }
+  Records all;
+  if (!decode_records(page.bytes.span(), all))
+    return fail(ErrorCode::failed, "a node sent a malformed page");
+  Records kept;
+  kept.append(all, rows);
+  page = {SharedBytes(encoded(kept)), {}, std::move(reasons)};
+  CHECK(page.records.parse(page.bytes.span()), "records parse as they were encoded");
+  return {};
+}
+
 void Scan::begin(const Parts& parts) {
   const std::lock_guard lock(mutex_);
   feeds_.clear();
@@ -80,6 +113,7 @@ Result<> Scan::take(std::size_t part, const Answer& answer) {
   }
   page.bytes = range->records;
   page.reasons = range->reasons;
+  if (!left_out_.empty()) TRY(drop_left_out(page));
   lock.lock();
   RangeQuery& asked = range_of(feed.question.query);
   // A replica of an earlier release gives other records instead. Its dataset has no such rows.

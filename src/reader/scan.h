@@ -62,10 +62,12 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
     bool operator<(const Head& other) const { return other.position < position; }
   };
 
+  void leave_out(std::span<const SensorId> others) override;
   void begin(const Parts& parts) override;
   Result<> take(std::size_t part, const Answer& answer) override;
   void finish(Result<Parts> parts) override;
 
+  Result<> drop_left_out(Arrived& page) const;
   void on_page(std::size_t feed, const Result<Answer>& answer);
   void top_up(std::size_t feed, std::vector<Asker::Task>& tasks);
   void proceed(std::unique_lock<std::mutex>& lock, std::vector<Asker::Task> tasks);
@@ -77,6 +79,8 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   Dispatcher& dispatcher_;
   const std::shared_ptr<const void> ticket_;
   std::function<ReadTerms()> renew_;
+
+  std::vector<bool> left_out_;  // By sensor. It is set only while no page is on its way.
 
   std::mutex mutex_;
   std::vector<Feed> feeds_;

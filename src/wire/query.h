@@ -86,6 +86,7 @@ struct PictureQuery {
   std::vector<FileRow> doubted;
   // The asker has the picture of this instant, so rows stamped at or before it may be left out.
   std::optional<Instant> since;
+  bool lists_arrivals = false;  // Of the sensors that it selects.
 };
 
 // One page of the saved records stamped in (from, to].
@@ -257,6 +258,7 @@ struct QueryAnswer {
   bool knows_given_way = false;    // A replica that does not leaves it out.
   std::vector<std::uint32_t> rivalled;  // Places in the query's `doubted`. Rising.
   bool judges_channels = false;         // By a plan's qualities and scaled angles.
+  std::vector<MovedSensor> arrivals;    // If asked for: each sensor's last move into this group.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

@@ -33,17 +33,20 @@ class Example(Record):
                          moves=[Move("w0/*", "other", 3.5), Move("*/level", "default", 5.5)])
         self.writes = [Write(number, SENSOR, answered=stamp / 10, status="saved", stamp=stamp)
                        for stamp, number in NUMBERS.items()]
-        self.quick = self.read("range", 70, "default", 10, 20, 30, 60)
-        self.slow = self.read("range", 70, "other", 40, 50)
+        self.quick = self.read("range", 70, "default", 10, 20, 30, 40, 50, 60)
+        self.slow = self.read("range", 55, "other", 10, 20, 30, 40, 50)
         self.before = self.read("picture", 25, "default", 20)
         self.not_yet = self.read("picture", 25, "other")
         self.staying = self.read("picture", 32, "default", 30)
         self.gone = self.read("picture", 35, "default")
+        self.silent = self.read("picture", 35, "other", 30)
         self.long_gone = self.read("picture", 45, "default")
         self.arrived = self.read("picture", 45, "other", 40)
         self.back = self.read("picture", 60, "default", 60)
         self.digest = self.read("digest", 45, "other")
         self.digest.counts = {"": 1}
+        self.left_behind = self.read("digest", 45, "default")
+        self.left_behind.counts = {"": 3}
 
         self.firings = [Firing(20, SENSOR, 400), Firing(50, SENSOR, 400)]
         self.spans = [(15, 22), (45, 52)]
@@ -92,7 +95,7 @@ Plant = Callable[[Example], object]
 
 GRANTED: list[Plant] = [
     lambda r: None,
-    lambda r: change(r.gone, rows=rows(30)),
+    lambda r: (change(r.gone, rows=rows(30)), r.silent.rows.clear()),
     lambda r: change(r.staying, rows=[]),
     lambda r: fire_unseen(r, 45),
     lambda r: expire(r.rolled_up, end=3 * ROLLUP_STEP + 1),
@@ -101,23 +104,26 @@ GRANTED: list[Plant] = [
 ]
 
 PLANTED: list[tuple[str, Plant]] = [
-    ("both classes or in neither", lambda r: r.slow.rows.pop()),
-    ("both classes or in neither", lambda r: change(r.slow, rows=rows(30, 40, 50))),
+    ("but lacks", lambda r: r.slow.rows.pop()),
+    ("but lacks", lambda r: change(r.slow, rows=rows(40, 50))),
+    ("both classes or in neither", lambda r: r.silent.rows.clear()),
+    ("both classes or in neither", lambda r: change(r.gone, rows=rows(30))),
     ("both classes or in neither", lambda r: change(r.not_yet, rows=rows(20))),
-    ("a record twice", lambda r: change(r.slow, rows=rows(40, 50, 50))),
+    ("both classes or in neither", lambda r: r.read("summary", 45, "other")),
+    ("a record twice", lambda r: r.slow.rows.append(r.slow.rows[-1])),
     ("out of order", lambda r: r.slow.rows.reverse()),
     ("nobody sent", lambda r: change(r.back, rows=[rows(60)[0]._replace(intact=False)])),
     ("all classes has not", lambda r: change(r.long_gone, rows=rows(30))),
     ("all classes has not", lambda r: change(r.back, rows=rows(30))),
-    ("had not left", lambda r: r.back.rows.clear()),
-    ("had not left", lambda r: change(r.before, rows=[], ended=3)),
-    ("more often than it left", lambda r: (r.before.rows.pop(), r.read("picture", 15, "default"))),
-    ("has it since", lambda r: change(r.staying, end=38)),
+    ("unasked", lambda r: r.read("picture", 65, "default")),
+    ("unasked", lambda r: r.read("picture", 15, "default")),
+    ("unasked", lambda r: change(r.staying, end=38)),
     ("unasked", lambda r: r.moves.pop()),
-    ("unasked", lambda r: change(r, moves=[Move("w0/*", "other", 4.5), r.moves[1]])),
+    ("unasked", lambda r: change(r.gone, ended=3)),
     ("unasked", lambda r: change(r, moves=[Move("w1/*", "other", 3.5), r.moves[1]])),
+    ("counts 3", lambda r: change(r.read("summary", 45, "other"), counts={SENSOR: 3})),
     ("counts 2", lambda r: change(r.digest, counts={"": 2})),
-    ("counts 0", lambda r: change(r.digest, counts={"": 0})),
+    ("counts 2", lambda r: change(r.left_behind, counts={"": 2})),
     ("differs", lambda r: change(r.read("picture", 35, "default"), fingerprint="another")),
 
     ("missed", lambda r: (r.firings.pop(), r.spans.pop())),

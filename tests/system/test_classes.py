@@ -67,12 +67,13 @@ def test_a_change_of_class_changes_no_answer_and_outlives_a_restore(
                 for at in stamps]
 
     assert answers(trio) == [[0, None, 0], [None, 1, 1], [2, None, 2]]
-    # The class that it has left still has its records.
-    kept = rows(trio, "range", stamps[0], stamps[-1], *SLOW)
-    assert stamps[1] in [each["stamp"] for each in kept]
-    assert rows(trio, "extent", *SLOW)[0]["last"] == kept[-1]["stamp"]
+    # A span goes by the classes at its end.
+    for end, its_class, other in (stamps[1], SLOW, QUICK), (stamps[2], QUICK, SLOW):
+        assert rows(trio, "range", "@1", end, *its_class) == rows(trio, "range", "@1", end)
+        assert rows(trio, "range", "@1", end, *other) == []
+    assert rows(trio, "extent", *QUICK)[0]["last"] == stamps[-1]
     for read in (("range", "--format", "csv"), ("export", "--bundle", tmp_path / "bundle")):
-        assert "mover" in trio(*read, stamps[0], stamps[-1], *SLOW, "--wait", "60s").stdout
+        assert "mover" in trio(*read, stamps[0], stamps[1], *SLOW, "--wait", "60s").stdout
     assert trio("audit").stdout.count("slow") == 3
     trio("backup", "--to", tmp_path / "vault")
     new = make_cluster(groups=1)

@@ -219,10 +219,10 @@ def test_a_class_is_refused_until_a_lost_move_to_it_is_back(make_cluster: MakeCl
 
 def test_a_rename_while_that_class_is_down_hides_no_lost_move(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=3)
-    for sensor in "other", "moved":
-        place(cluster, sensor, 0)
+    place(cluster, "moved", 0)
     for name in "beside-the-directory", "near":
         cluster("dataset", "set", "live", "--class", name, "--lateness", "2ms")
+    write(cluster, record("other"), args=["--class", "beside-the-directory"])
     write(cluster, record("native"), args=["--class", "near"])
     copy_directory(cluster)
     cluster("sensors", "moved", "--move-to-class", "near")

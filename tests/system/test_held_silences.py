@@ -132,7 +132,8 @@ def test_a_retired_relay_gains_no_gap_from_the_records_after_its_return(trio: Cl
 def test_a_sensor_with_no_record_keeps_its_gap_in_the_class_that_it_later_leaves(
         trio: Cluster) -> None:
     def listed(end: str, *classes: str) -> list[list[str]]:
-        return [[gap["sensor"] for gap in rows(trio, "gaps", start, end, "--class", each)]
+        return [[gap["sensor"]
+                 for gap in rows(trio, "gaps", start, end, "--with-late", "--class", each)]
                 for each in classes]
 
     trio("dataset", "set", "live", "--class", "slow", "--lateness", "500ms")

@@ -5,7 +5,6 @@ from typing import Any
 
 import pytest
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from python_package import freezeframe as ff
 from triggering import add, await_firings, pulse
 from usage import group_of, nanos, now, picture, record, rows, save, write
@@ -48,14 +47,12 @@ def test_a_change_that_needs_both_is_refused(cluster: Cluster) -> None:
     assert quick_names(cluster, "--sensors", "*") == ["a"]
 
 
-@known_bug("a sensor that has changed class is in neither picture until it reports again",
-           fails_at="assert sum(")
 def test_a_silent_sensor_is_in_one_classs_picture_after_its_move(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--class", "remote", "--lateness", "50ms")
     write(trio, record("breaker", True))
     trio("sensors", "breaker", "--move-to-class", "remote")
     at = now(1)
-    assert sum(len(picture(trio, at, "--class", name)) for name in ("default", "remote")) == 1
+    assert [len(picture(trio, at, "--class", name)) for name in ("default", "remote")] == [0, 1]
 
 
 def test_a_read_of_all_classes_changes_no_later_answer_of_one(trio: Cluster) -> None:

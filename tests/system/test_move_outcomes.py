@@ -48,7 +48,7 @@ def test_it_says_that_a_group_is_down(cluster: Cluster) -> None:
     add_stranded_sensor(cluster)
     with paused(cluster, 4, 5):
         done = cluster("sensors", "wind", "--move-to-class", "slow", "--dataset", "west", expect=5)
-    assert "old class: group" in done.stderr and "does not answer" in done.stderr
+    assert "nothing was changed" in done.stderr and "does not answer" in done.stderr
 
 
 def test_more_sensors_than_one_script_moves_go_there_and_back(trio: Cluster) -> None:

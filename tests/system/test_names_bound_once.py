@@ -59,16 +59,15 @@ def test_a_class_is_not_read_by_half_of_a_references_records(trio: Cluster) -> N
     save(trio, "ref", 1)
     at_home = save(trio, "bus", 100)
     trio("sensors", "ref", "--move-to-class", "remote")
-    sleep_until(now(0.3))
-    assert differences(now(), save(trio, "bus", 100)) == [99]
+    away = now(), save(trio, "bus", 100)
+    for read in ("range", *DIFFERENCE), ("events", "--where", 'v - of("ref", v) > 98'):
+        assert "add --class remote" in trio(*read, *away, "--class", "default", "--wait", "60s",
+                                            expect=2).stderr
+    assert differences(*away, "--class", "remote") == [99]
     save(trio, "ref", 2)
     assert differences(start, at_home) == [99]
     trio("sensors", "ref", "--move-to-class", "default")
-    back = now(), save(trio, "bus", 100)
-    for read in ("range", *DIFFERENCE), ("events", "--where", 'v - of("ref", v) > 98'):
-        assert "add --class remote" in trio(*read, *back, "--class", "default", "--wait", "60s",
-                                            expect=2).stderr
-    assert differences(*back, "--class", "remote") == [98]
+    assert differences(now(), save(trio, "bus", 100)) == [98]
     sleep_until(save(trio, "ref", 3), 0.01)
     assert differences(now(), save(trio, "bus", 100)) == [97]
 

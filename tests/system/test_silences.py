@@ -63,3 +63,26 @@ def test_records_above_the_frontier_count(trio: Cluster, returns: bool) -> None:
     assert first == [(sensor, begin, min(end, nanos(early))) for sensor, begin, end in whole
                      if begin < nanos(early)]
     assert [gap for gap in first if gap[0] == "door" or not returns] == []
+
+
+def test_a_gap_lasts_until_a_scripts_first_saved_record(trio: Cluster) -> None:
+    gateway = Script(trio)
+    gateway.save("door")
+    start = gateway.save("relay")
+    gateway.process.kill()
+    eventually(lambda: len(gaps(trio, start, "now")) == 2)
+    script = Script(trio)
+    for sensor in "door", "relay":
+        assert script.write(record(sensor, time="2020-01-01T00:00:00Z"))["status"] == "late"
+    amid = now(0.1)
+    during = gaps(trio, start, amid)
+    assert [(name, end) for name, _, end in sorted(during)] == [
+        ("door", nanos(amid)), ("relay", nanos(amid))]
+    first = script.save("relay")
+    script.save("relay")
+    script.close()
+    end = now(0.1)
+    assert [(name, end) for name, _, end in sorted(gaps(trio, start, end))] == [
+        ("door", nanos(end)), ("relay", nanos(first))]
+    assert gaps(trio, start, amid) == during
+    assert gaps(trio, first, end) == [("door", nanos(first), nanos(end))]

@@ -48,6 +48,11 @@ std::vector<Absence> absences_in(const Config& config, Instant cut) {
     if (span.to > cut) cut_off.insert(sensors.begin(), sensors.end());
     if (span.from < cut) absences.push_back({sensors, span.from, std::min(span.to, cut)});
   });
+  const auto add_until_record = [&](const std::vector<SensorId>& sensors, const Hold& span) {
+    if (span.from < cut)
+      absences.push_back({sensors, span.from, span.to > cut ? end_of_time : span.to, true});
+  };
+  protocol::for_each_absence(config, add_until_record, true);
   if (!cut_off.empty()) absences.push_back({{cut_off.begin(), cut_off.end()}, cut});
   return absences;
 }

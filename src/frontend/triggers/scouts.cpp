@@ -32,6 +32,7 @@ void Scouts::take_turn(const Dataset& dataset, const Trigger& trigger, Instant p
     Scout& scout = scouts_[name];
     if (!scout.walk)
       scout.walk = walk_for(of_class, *connection_.reader, position, timing::patience);
+    scout.walk->keep_to_own_groups();
     // After any error it tries again. The watcher shows the one that holds it up.
     std::ignore = go_on(scout, of_class, stop);
   }
@@ -67,7 +68,7 @@ Result<> Scouts::go_on(Scout& scout, const Trigger& trigger, const std::stop_tok
     const Instant to = std::min(stable, from + timing::stretch_min);
     if (const Result<> read = scout.walk->read_to(to, take); reads::is_gone(read)) {
       scout = {walk_for(trigger, *connection_.reader, to, timing::patience)};
-      if (&scout == &of_named_) scout.walk->await_no_new_kin();
+      &scout == &of_named_ ? scout.walk->await_no_new_kin() : scout.walk->keep_to_own_groups();
     } else {
       TRY(read);
     }

@@ -47,8 +47,6 @@ struct SensorState {
   bool moved_away = false;  // By another writer. Its tail will say where.
   // Its tail has shown it here until then. A replica also lists moves that were never delivered.
   Instant stayed_until = beginning_of_time;
-  // It was taken on in a class that it is to leave, so its records wait for the move until then.
-  std::optional<Uptime> moves_first_until;
   Uptime denied_at = long_ago;
   std::string denial;
 

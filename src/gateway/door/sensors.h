@@ -130,8 +130,7 @@ class Sensors {
     return writable_ && states_[index].claim == SensorState::Claim::held;
   }
   bool is_ready(std::uint32_t index) const {
-    return holds(index) && states_[index].presence == SensorState::Presence::here &&
-           !states_[index].moves_first_until;
+    return holds(index) && states_[index].presence == SensorState::Presence::here;
   }
 
   void close_window(std::uint32_t index) { hot_[index].window.close(stampers_[index]); }

@@ -196,6 +196,13 @@ bool MainStream::found_absent(SensorId sensor) const {
   return own != nullptr && std::ranges::binary_search(own->found_absent, sensor);
 }
 
+bool MainStream::awaits_record(SensorId sensor, Instant latest) const {
+  return opened_ && std::ranges::any_of(writer_->config()->absences, [&](const Absence& absence) {
+           return absence.until_record && absence.to == end_of_time && absence.from >= latest &&
+                  std::ranges::binary_search(absence.sensors, sensor);
+         });
+}
+
 bool MainStream::may_be_ending_an_absence() const {
   const auto is_free = [this](SensorId sensor) {
     return claimant_of(*writer_->config(), sensor) == nullptr;

@@ -53,6 +53,9 @@ class MainStream {
   // Whether the open stream's claim of the sensor ended an absence. Only a script is told.
   bool found_absent(SensorId sensor) const;
 
+  // Whether the sensor, which has no record past `latest`, is absent until its next.
+  bool awaits_record(SensorId sensor, Instant latest) const;
+
   // A script's claim is on its way, so it cannot yet say which sensors it leaves absent.
   bool may_be_ending_an_absence() const;
 

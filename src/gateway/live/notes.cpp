@@ -118,6 +118,14 @@ Instant last_stamp_before(const SensorNote::Move& move, const std::optional<Byte
   return tail && tail->latest ? std::max(move.last, tail->latest->stamp.instant) : move.last;
 }
 
+std::optional<MovedSensor> arrival_in(GroupId group, const SensorTail& tail) {
+  const std::optional<Arrived> arrived = inheritance_in(tail.clock).arrived;
+  if (!arrived) return std::nullopt;
+  const auto& latest = arrived->tail.latest;
+  return MovedSensor{tail.sensor, group, arrived->after,
+                     latest ? latest->stamp.instant : beginning_of_time};
+}
+
 void renumber_groups(std::optional<Bytes>& clock, const std::function<GroupId(GroupId)>& renumber) {
   if (!clock) return;
   Result<Inheritance> left = deserialize<Inheritance>(*clock);

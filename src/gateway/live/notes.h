@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/door/sensors.h"
+#include "wire/query.h"
 
 namespace freezeframe::gateway {
 
@@ -30,6 +31,9 @@ void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail)
 
 // The greatest stamp that the sensor had when it made the note's move.
 Instant last_stamp_before(const SensorNote::Move& move, const std::optional<Bytes>& clock);
+
+// The move by which a sensor that has changed class came to the group that has this note of it.
+std::optional<MovedSensor> arrival_in(GroupId group, const SensorTail& tail);
 
 // For a restore, which gives groups new ids. `clock` is that of a SensorNote.
 void renumber_groups(std::optional<Bytes>& clock, const std::function<GroupId(GroupId)>& renumber);

@@ -1,6 +1,7 @@
 """A second class, which the moves of sensors then enter and leave, and reads of each class."""
 
 import contextlib
+import json
 import random
 import threading
 import time
@@ -35,7 +36,7 @@ def _picture(client: Client, record: Record, at: int, of_class: str) -> Read:
 
 
 def _see_move_through(client: Client, record: Record, family: str, to_class: str) -> None:
-    """With no fault, their records must come to be in that class, and leave the other."""
+    """With no fault, they must come to be in that class, and leave the other."""
     def has_moved() -> bool:
         now = time.time_ns()
         reads = [_picture(client, record, now, name) for name in CLASSES]
@@ -61,6 +62,11 @@ def _compare(client: Client, record: Record, draw: random.Random,
     reads = [(*read, *options, "--class", name) for read in (span, picture) for name in CLASSES]
     answers = [_ask(client, *read) for read in reads]
     whole = _ask(client, *span, *options)
+    counts = [_ask(client, "digest", f"@{end}", *options[:2], *of_class)
+              for of_class in (("--class", CLASSES[0]), ("--class", CLASSES[1]), ())]
+    totals = [json.loads(each[0])["records"] for each in counts if each]
+    if len(totals) == len(counts) and totals[0] + totals[1] != totals[2]:
+        record.breaches.append(Breach("D79", f"the digests at {end} do not add up: {totals}"))
     refused += [read for read, answer in zip(reads, answers) if answer is None]
     for read, first in zip(reads, answers):
         again = _ask(client, *read, "--replica", draw.randrange(3))

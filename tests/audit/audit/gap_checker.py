@@ -30,6 +30,9 @@ def check_absences(record: Record, history: History) -> Iterator[Breach]:
         ours, theirs = _covered(read, last_read), _covered(last_read, read)
         if read.superseded:
             ours = {true for gap in ours for true in _without_records(gap, theirs, history)}
+            # Such a reader leaves out the time for which a script had a sensor and saved nothing.
+            ours = {_around(gap, theirs) for gap in ours}
+            theirs -= {gap for gap in theirs - ours if _may_be_a_scripts(gap, last_read, read)}
         if differ := ours ^ theirs:
             yield Breach("D15", f"the {read} and the {last_read} differ in {sorted(differ)[:4]}")
 
@@ -39,6 +42,16 @@ def _covered(read: Read, other: Read) -> set[Gap]:
     cut = (Gap(gap.sensor, max(gap.start, other.start), min(gap.end, other.end))
            for gap in read.gaps if gap.sensor.startswith(other.prefix))
     return {gap for gap in cut if gap.start < gap.end}
+
+
+def _around(gap: Gap, true: set[Gap]) -> Gap:
+    return next((each for each in true if each.sensor == gap.sensor
+                 and each.start <= gap.start and gap.end <= each.end), gap)
+
+
+def _may_be_a_scripts(gap: Gap, whole: Read, read: Read) -> bool:
+    """A script takes a sensor on only after a silence, which must then lie before the span."""
+    return gap.start == max(read.start, whole.start)
 
 
 def _without_records(gap: Gap, true: set[Gap], history: History) -> set[Gap]:

@@ -95,20 +95,25 @@ TEST_F(Classes, RegisteringMovesASensorOnlyIfItNamesAnotherClass) {
   EXPECT_EQ(live().labels_version(sensor.group), live().settings_version);
 }
 
-TEST_F(Classes, ARenameAppliesOnlyPastWhatEachOfItsClassesMayHaveAnswered) {
+TEST_F(Classes, AChangeAppliesOnlyPastWhatEachOfItsClassesMayHaveAnswered) {
   ASSERT_TRUE(change(in_class("", make_specs("a", 1, 50))));
-  ASSERT_TRUE(change(MoveSensors{"live", {{SensorId{0}, GroupId{3}}}}));
-  const Config unaware{.bound = Instant(5s), .settings = settings_for(live(), GroupId{2})};
-  ASSERT_TRUE(change(RenameSensor{"live", SensorId{0}, "b"}));
-  const Config home{.bound = Instant(10s), .settings = settings_for(live(), GroupId{0})};
-  const Config aware{.bound = Instant(12s), .settings = settings_for(live(), GroupId{2})};
-  const auto fixed_with = [&](const Config& slow) {
-    return fix_labels(live(), GroupId{0}, {.config = home},
-                      {{GroupId{0}, &home}, {GroupId{2}, &slow}});
-  };
-  EXPECT_FALSE(fixed_with(unaware));
-  ASSERT_TRUE(apply_entry({.edits{fixed_with(aware).value()}}, catalog));
-  EXPECT_EQ(live().label_changes[0].after, Instant(12s));
+  Instant bound{12s};
+  for (const Change& each : {Change(MoveSensors{"live", {{SensorId{0}, GroupId{3}}}}),
+                             Change(RenameSensor{"live", SensorId{0}, "b"})}) {
+    const Config unaware{.bound = Instant(5s), .settings = settings_for(live(), GroupId{2})};
+    ASSERT_TRUE(change(each));
+    const Config home{.bound = Instant(10s), .settings = settings_for(live(), GroupId{0})};
+    const Config aware{.bound = bound += 1s, .settings = settings_for(live(), GroupId{2})};
+    const auto fixed_with = [&](const Config& slow) {
+      return fix_labels(live(), GroupId{0}, {.config = home},
+                        {{GroupId{0}, &home}, {GroupId{2}, &slow}});
+    };
+    EXPECT_FALSE(fixed_with(unaware));
+    ASSERT_TRUE(apply_entry({.edits{fixed_with(aware).value()}}, catalog));
+    EXPECT_EQ(live().label_changes[live().label_changes.size() - 1].after, bound);
+  }
+  EXPECT_EQ(live().label_changes[0].former_class, "default");
+  EXPECT_EQ(live().label_changes[1].former_class, "");
 }
 
 TEST_F(Classes, ARenameNeedsNoClassThatNeverHadTheSensor) {

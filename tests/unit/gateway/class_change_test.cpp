@@ -1,12 +1,76 @@
 // A sensor's move between classes. Group 0 is of the quick class, and group 1 of the slow one.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "node/hosted_group.h"
+#include "reader/reader_core.h"
 #include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
 namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Seqs = std::vector<std::uint64_t>;
+
+// Reads one class at a time, each with a new reader, and gives the numbers of the records.
+class ClassReader {
+ public:
+  explicit ClassReader(Rig& rig) : rig_(rig) {}
+
+  // The change is in force from now on.
+  void change_class(SensorId sensor, std::uint32_t group) {
+    const GroupId former = rig_.catalog()->find("live")->find(sensor)->group;
+    changes_.push_back({.sensor = sensor, .after = rig_.now(), .former_class = name_of(former)});
+    rig_.move_sensor(sensor, group);
+  }
+
+  Result<Seqs> range(std::uint32_t group, Instant from, Instant to) {
+    std::optional<Result<Records>> read;
+    reads::ReaderCore& reader = start();
+    reads::Scan::start(reader.gatherer(), RangeQuery{from, to}, [terms = terms_for(group)] {
+      return terms;
+    })->collect([&](Result<Records> records) { read = std::move(records); });
+    rig_.run_until([&] { return read.has_value(); }, 20s);
+    return TRY(read.value()).seq;
+  }
+
+  Seqs all(std::uint32_t group) {
+    return range(group, beginning_of_time, rig_.now() + 1ms).value();
+  }
+
+  Result<Seqs> picture(std::uint32_t group, Instant at) {
+    std::optional<Result<std::shared_ptr<const Records>>> read;
+    reads::ReaderCore& reader = start();
+    reader.pictures().read({at}, terms_for(group), [&](auto records) { read = records; });
+    rig_.run_until([&] { return read.has_value(); }, 20s);
+    return TRY(read.value())->seq;
+  }
+
+ private:
+  static std::string name_of(GroupId group) { return raw(group) == 0 ? "default" : "slow"; }
+
+  reads::ReadTerms terms_for(std::uint32_t group) const {
+    return {
+        .deadline = seat_->now().steady + 3s, .wait = 3s, .classes = {{name_of(GroupId{group})}}};
+  }
+
+  reads::ReaderCore& start() {
+    if (seat_ != nullptr) seat_->machine.reset();
+    seat_ = &rig_.add_seat();
+    Dataset dataset = *rig_.catalog()->find("live");
+    dataset.groups = {GroupId{0}, GroupId{1}};
+    for (const LabelChange& change : changes_) dataset.label_changes.push_back(change);
+    seat_->machine = std::make_unique<reads::ReaderCore>(*seat_, 1);
+    auto& reader = static_cast<reads::ReaderCore&>(*seat_->machine);
+    reader.gatherer().update([&](auto& known) { known.absorb(*rig_.catalog(), dataset); });
+    return reader;
+  }
+
+  Rig& rig_;
+  Seat* seat_ = nullptr;
+  std::vector<LabelChange> changes_;
+};
 
 class ClassChange : public testing::TestWithParam<std::tuple<std::uint32_t, std::string>> {
  protected:
@@ -19,15 +83,54 @@ class ClassChange : public testing::TestWithParam<std::tuple<std::uint32_t, std:
   std::uint32_t from = std::get<0>(GetParam());
   std::uint32_t to = 1 - from;
   SensorId sensor = rig.add_sensor(from);
+  ClassReader reader{rig};
 };
 
 TEST_P(ClassChange, TheNextWritersFirstRecordsAreInTheNewClass) {
-  rig.move_sensor(sensor, to);
+  reader.change_class(sensor, to);
   Station& writer = add_writer();
   writer.send({sensor, 1, rig.now()});
   EXPECT_EQ(writer.write({sensor, 2}).verdict, Verdict::saved);
-  EXPECT_EQ(rig.stored(from).size(), 0U);
-  EXPECT_EQ(rig.stored(to).size(), 2U);
+  EXPECT_THAT(reader.all(from), IsEmpty());
+  EXPECT_THAT(reader.all(to), ElementsAre(1, 2));
+}
+
+TEST_P(ClassChange, ASilentSensorIsInTheClassOfTheInstantAndNeedsTheOldOneUntilItReports) {
+  Station& writer = add_writer();
+  ASSERT_EQ(writer.write({sensor, 1}).verdict, Verdict::saved);
+  const Instant before = rig.now();
+  reader.change_class(sensor, to);
+  for (const Instant at : {before + 1ns, before + 1s}) {
+    EXPECT_EQ(reader.picture(to, at), Seqs{1});
+    EXPECT_EQ(reader.picture(from, at), Seqs{});
+  }
+  EXPECT_EQ(reader.picture(from, before), Seqs{1});
+  EXPECT_EQ(reader.picture(to, before), Seqs{});
+
+  const Instant silent = rig.now() - 1ns;
+  ASSERT_EQ(writer.write({sensor, 2}).verdict, Verdict::saved);
+  const Instant arrived = rig.now() - 1ns;
+  ASSERT_EQ(writer.write({sensor, 3}).verdict, Verdict::saved);
+  const Instant last = rig.now();
+  rig.run_for(1s);
+  rig.pause_group(from, true);
+  EXPECT_EQ(reader.picture(to, last), Seqs{3});
+  EXPECT_EQ(reader.range(to, arrived, last), Seqs{3});
+  EXPECT_FALSE(reader.picture(to, silent));
+  EXPECT_FALSE(reader.range(to, before - 1s, last));
+}
+
+TEST_P(ClassChange, ASensorThatComesBackShowsWhatItRecordedMeanwhile) {
+  Station& writer = add_writer();
+  std::uint64_t seq = 0;
+  for (const std::uint32_t group : {to, from}) {
+    ASSERT_EQ(writer.write({sensor, ++seq}).verdict, Verdict::saved);
+    reader.change_class(sensor, group);
+    rig.run_for(1s);
+  }
+  EXPECT_EQ(reader.picture(from, rig.now()), Seqs{2});
+  EXPECT_THAT(reader.all(from), ElementsAre(1, 2));
+  EXPECT_THAT(reader.all(to), IsEmpty());
 }
 
 TEST_P(ClassChange, ANewClassThatIsDownLosesNoRecord) {
@@ -38,15 +141,16 @@ TEST_P(ClassChange, ANewClassThatIsDownLosesNoRecord) {
 }
 
 TEST_P(ClassChange, FirstRecordsAreInTheNewClassThoughItWasDown) {
-  rig.move_sensor(sensor, to);
+  reader.change_class(sensor, to);
   rig.pause_group(to, true);
   Station& writer = add_writer();
   const std::uint64_t ticket = writer.send({sensor, 1, rig.now()});
   rig.run_for(3s);
   rig.pause_group(to, false);
   ASSERT_EQ(writer.answer(ticket).verdict, Verdict::saved);
-  const ExpectedToFail known("rig.stored(from)");
-  EXPECT_EQ(rig.stored(from).size(), 0U);
+  EXPECT_THAT(reader.all(from), IsEmpty());
+  EXPECT_THAT(reader.all(to), ElementsAre(1));
+  EXPECT_EQ(reader.picture(to, rig.now()), Seqs{1});
 }
 
 TEST_P(ClassChange, ARecordFromBeforeTheMoveIsJudgedByTheOldClass) {
@@ -85,19 +189,51 @@ TEST(MoveToASlowerClass, GivesItsLatenessToARecordFromJustBefore) {
   EXPECT_EQ(name_of(answer.verdict), "saved");
 }
 
+TEST(MoveToAQuickerClass, WaitsForTheOldOneOnlyUpToTheMove) {
+  Rig rig({.groups = 2, .lateness = 10ms, .slow = 2s});
+  ClassReader reader(rig);
+  const SensorId sensor = rig.add_sensor(1);
+  ASSERT_EQ(rig.add_gateway({sensor}).write({sensor, 1}).verdict, Verdict::saved);
+  reader.change_class(sensor, 0);
+  rig.run_for(3s);
+  const Instant at = rig.now();
+  EXPECT_EQ(reader.picture(0, at), Seqs{1});
+  EXPECT_EQ(reader.range(0, at - 1s, at), Seqs{});
+  EXPECT_LT(rig.now() - at, 100ms);
+}
+
+TEST(MoveToASlowerClass, ShowsTheLatestRecordThoughAnOlderOneFollowsIt) {
+  Rig rig({.groups = 2, .lateness = 300ms, .slow = 1s});
+  ClassReader reader(rig);
+  const SensorId sensor = rig.add_sensor(0);
+  Station& writer = rig.add_gateway({sensor});
+  rig.run_for(2s);
+  const Instant latest = rig.now();
+  ASSERT_EQ(writer.write({sensor, 2, latest}).verdict, Verdict::saved);
+  reader.change_class(sensor, 1);
+  rig.run_for(100ms);
+  ASSERT_EQ(writer.write({sensor, 1, latest - 20ms}).verdict, Verdict::saved);
+  rig.run_for(2s);
+  ASSERT_THAT(rig.stored(1).seq, ElementsAre(1));
+  EXPECT_EQ(reader.picture(1, rig.now()), Seqs{2});
+  EXPECT_EQ(reader.range(1, latest - 10ms, rig.now()), Seqs{2});
+}
+
 TEST(PairThatStartsTogether, HasItsFirstRecordsInTheNewClass) {
   for (const std::uint32_t from : {0U, 1U}) {
     Rig rig({.groups = 2, .lateness = 10ms, .slow = 300ms});
     const SensorId sensor = rig.add_sensor(from, {.rate = 1000});
-    rig.move_sensor(sensor, 1 - from);
+    ClassReader reader(rig);
+    reader.change_class(sensor, 1 - from);
     Station& one = rig.add_gateway({sensor}, {.slot = "north", .standby = true}, false);
     Station& other = rig.add_gateway({sensor}, {.slot = "north", .standby = true}, false);
     rig.run_rounds(500, [&](std::uint64_t seq) {
       for (Station* each : {&one, &other}) each->send({sensor, seq, rig.now()});
     });
     rig.run_for(500ms);
-    EXPECT_EQ(rig.stored(from).size(), 0U);
-    EXPECT_EQ(rig.stored(1 - from).size(), 500U);
+    EXPECT_THAT(reader.all(from), IsEmpty());
+    EXPECT_EQ(reader.all(1 - from).size(), 500U);
+    EXPECT_GT(rig.stored(1 - from).size(), 400U);
   }
 }
 
@@ -135,11 +271,14 @@ TEST(AScriptThatFallsIdleInAMove, LeavesItToAGatewayWithNoSpool) {
   ASSERT_EQ(script.write({sensor, 1}).verdict, Verdict::saved);
   script.seat.hop = 10ms;
   rig.run_for(980ms);
-  rig.move_sensor(sensor, 1);
+  ClassReader reader(rig);
+  reader.change_class(sensor, 1);
   Station& next = rig.add_gateway({sensor}, {.slot = "north"}, false);
   rig.run_rounds(3000, [&](std::uint64_t round) { next.send({sensor, round + 2}); });
-  const ExpectedToFail known("rig.stored(1)");
-  EXPECT_FALSE(rig.stored(1).empty());
+  rig.run_for(100ms);
+  ASSERT_EQ(next.count(Verdict::saved), 3000U);
+  EXPECT_EQ(reader.all(1).size(), 3001U);
+  EXPECT_THAT(reader.all(0), IsEmpty());
 }
 
 }  // namespace

@@ -71,7 +71,7 @@ class ScriptWhileTheGatewayIsAway : public testing::TestWithParam<bool> {
   std::vector<SensorId> absent_in(std::uint32_t group) {
     std::vector<SensorId> absent;
     for (const Absence& each : absences_in(rig, group)) {
-      if (each.to == end_of_time)
+      if (each.to == end_of_time && !each.until_record)
         absent.insert(absent.end(), each.sensors.begin(), each.sensors.end());
     }
     return absent;
@@ -158,6 +158,35 @@ TEST(ScriptThatEndsAtOnce, LeavesTheSilenceOfAMovedSensorWheneverItEnds) {
     rig.run_for(20ms);
     ASSERT_EQ(std::ranges::count(absences_in(rig, 1), end_of_time, &Absence::to), 1) << ticks;
   }
+}
+
+// Its claim may take effect just as the group closes the gateway's stream, and it then never learns
+// that it has ended a silence.
+TEST(ScriptThatSavesNothing, LeavesNoInstantOutOfTheSilenceThoughItSaysNothing) {
+  Rig rig({.groups = 2});
+  const SensorId relay = rig.add_sensor(0);
+  rig.add_gateway({relay}).kill();
+  rig.run_for(1s);
+  for (std::uint32_t node = 0; node < 3; ++node) {
+    rig.node(node).hears = [](Message& message) {
+      if (auto* finish = std::get_if<Finish>(std::get_if<GroupMessage>(&message.body)))
+        finish->still_absent.clear();
+    };
+  }
+  rig.add_gateway({relay}, {}).core().finish();
+  rig.run_for(1s);
+  const std::vector<Absence> absences = absences_in(rig, 0);
+  ASSERT_EQ(absences.size(), 2U);
+  EXPECT_EQ(absences[1].from, absences[0].to);
+  EXPECT_EQ(absences[1].to, end_of_time);
+  EXPECT_TRUE(absences[1].until_record);
+
+  Station& mover = rig.add_gateway({relay}, {});
+  rig.move_sensor(relay, 1);
+  rig.run_for(200ms);
+  mover.core().finish();
+  rig.run_for(1s);
+  EXPECT_EQ(std::ranges::count(absences_in(rig, 1), end_of_time, &Absence::to), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Endings, ScriptWhileTheGatewayIsAway, testing::Bool());

@@ -155,6 +155,11 @@ Station& Rig::add_gateway(const std::vector<SensorId>& sensors, GatewayOptions o
   return station;
 }
 
+Seat& Rig::add_seat() {
+  Seat& seat = seats_.emplace_back(*this, client_peer(1000 + seats_.size()));
+  return *(seat_of_[seat.peer] = &seat);
+}
+
 void Rig::carry(Peer from, Peer to, const Message& message) {
   const auto* keys = std::get_if<KeyMessage>(&message.body);
   if (keys != nullptr) ++carried_.at(keys->index());

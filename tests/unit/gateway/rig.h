@@ -118,6 +118,9 @@ class Rig {
   Station& add_gateway(const std::vector<SensorId>& sensors,
                        GatewayOptions options = {.slot = "north"}, bool wait = true);
 
+  // For a client that is no gateway. The caller gives it a machine.
+  Seat& add_seat();
+
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration limit = 5s);
 
