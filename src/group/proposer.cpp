@@ -110,7 +110,7 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
   counter_seen_ =
       1 + std::max({counter_seen_, state_.vote.promised.counter, state_.committed_term().counter});
   // I4. It must outrank whatever terms the missing replicas had, those of other recoveries too.
-  forcing_ = requests_.trusts_disks(now) && (!has_verified_majority(now) || !state_.split.empty());
+  forcing_ = requests_.trusts_disks(now) && needs_force(now);
   if (forcing_) {
     const std::int64_t clock = std::max<std::int64_t>(now.wall.time_since_epoch() / 1ms, 0);
     counter_seen_ = std::max<std::uint64_t>(counter_seen_ + timing::forced_term_leap, clock);
@@ -128,6 +128,9 @@ void Proposer::review(Now now) {
   if (!proposal_ || now.steady >= promised_at_ + timeout()) requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
   std::erase_if(overruled_until_, [&](const auto& entry) { return entry.second <= now.steady; });
+  // I4. The operator agreed to one recovery, and not to another after a further failure.
+  if (requests_.trusts_disks(now) && state_.latest() != nullptr && !needs_force(now))
+    requests_.end_trust();
   greet_stand_ins(now);
   if (now.steady < barred_until_ || !may_try(now) || !needs_a_term(now)) {
     propose_at_ = never;
@@ -194,6 +197,10 @@ bool Proposer::has_verified_majority(Now now) const {
     if (voter.verified) verified.push_back(voter.node);
   }
   return state_.latest()->is_majority(verified);
+}
+
+bool Proposer::needs_force(Now now) const {
+  return !has_verified_majority(now) || !state_.split.empty();
 }
 
 bool Proposer::has_quorum(Now now) const { return is_quorum_now(peers_.present(now), now); }

@@ -50,6 +50,7 @@ class Proposer {
   bool is_quorum_now(const Voters& present, Now now) const;
   bool may_try(Now now) const;
   bool has_verified_majority(Now now) const;
+  bool needs_force(Now now) const;
   bool needs_a_term(Now now) const;
   void note_overruled_silences(const Config& config, Now now);
   bool is_in_the_way(const Stream& stream) const;

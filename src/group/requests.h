@@ -50,6 +50,7 @@ class Requests {
   Duration patience_with(const Stream& stream) const;
 
   bool trusts_disks(Now now) const { return now.steady < trust_until_; }
+  void end_trust() { trust_until_ = long_ago; }
   const Amend& last_trust() const { return trust_; }
 
   // I5. For use while disks are trusted: the config with the operator's stand-ins in the places of
