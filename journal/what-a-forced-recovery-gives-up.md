@@ -8,6 +8,8 @@
 |---|---|---|
 | What proves that nothing was lost? | The gateways' acks; two intact disks; nothing | Nearly nothing. Snapshots hold unacked records, and a finished script cannot be asked. One of two intact disks may be an old image. The model's `TWO_DISKS_ARE_PROOF` changes an answer. |
 | Where does the span start? | What the survivors hold; what they know to be final | What is final. A term that they missed may have ended the stream sooner and opened another (`STARTS_AT_WHAT_IS_HELD`). After a restart the store's `settled` falls back to its base, which may be minutes old, so the report uses the log's notes of the frontier. An idle group wrote no such note, and now writes one every 10 s. |
+| Is all that a survivor knows to be final kept? | Yes; only what its accepted config allows | Only that. The simulator found a replica that had promised a later term, and so caught up with a committed config without accepting it. The forced term was built on the older config, and dropped a stream whose records were beneath that replica's frontier. `Store::final_under` lowers the start for such batches. |
+| How long does the operator's trust last? | Its whole lifetime; until the group has a verified majority | Until then. In 2 of 1,200 seeds a second failure came within the lifetime, and a second forced term began unasked. It was cut short, and left the group waiting with one disk on the new branch. |
 | Where does it end? | Always at the recovery; at the last restart if a majority reports | At the restart where that is proven. The usual stall is a reset beside a dead node. Ending at the recovery would lose the whole wait for the operator, though the gateways have spooled all of it. A replica therefore now canvasses beside a verified peer that has lost the third, since the proof needs the roster to stand. |
 | Where is the mark? | In the settings' `lost`; in a field of the config | The config. The directory replaces the settings whole, and revisions need a start of their own. |
 | Is the span lost in every group? | Yes, as after a restore; only in the forced one | Only there. The other groups' answers are unchanged and cannot be got again. The cost is that an effect in another group may be read though its cause is lost. No snapshot in the span shows both groups. |
@@ -15,7 +17,10 @@
 | What of later pictures? | Refuse them until every sensor has reported; name the sensors | Name them. One silent breaker would make every picture `lost` for months. The catalogue does not say which group lost a span, so the notice also names silent sensors of other groups. |
 | An open archive? | Mark all of it; refuse | Refuse. It has no frontier, so the mark would cover everything, and waiting at least lets the third node return. |
 
-**What it costs.** A recovery that in fact lost nothing now gives up a span too. In the stall after a reset that is the reboot plus 0.2 s. A read of all sensors is refused in the span of any group.
+**What it costs.** A recovery that in fact lost nothing now gives up a span too. In the stall after a reset that is the reboot plus 0.2 s. A read of all sensors is refused in the span of any group, and a subscriber ends there with `lost`.
+After a restart the span starts up to 2 s before the stop, or 10 s in an idle group, even if the stop was clean. Revisions are then lost from the replica's base on, because its log has no note of the late frontier.
+
+**With real processes,** in the case above, 249 of the 350 pictures that a subscriber had been given kept their answers, and the other 101 were `lost`.
 
 **What is left.** The end of the span rests on clocks: if the missing replicas' clocks were ahead of every remaining one and the operator's, it ends too soon. Missing replicas that still run go on answering. A `backup` by release 0.8.0 leaves the mark out.
 

@@ -105,7 +105,13 @@ void SiteLoss::force_with_a_majority() {
 }
 
 bool SiteLoss::force_a_recovery(bool may_be_stale) {
-  if (!world_.run_until([this] { return replicas_are_level(); }, 300ms)) return false;
+  // One that has caught up, but is no member yet, may not have accepted the config of its batches.
+  const auto is_fit = [&] {
+    return replicas_are_level() &&
+           (may_be_stale ||
+            cluster_.status(latest().roster.front(), GroupId{0})->view.members.size() == 3);
+  };
+  if (!world_.run_until(is_fit, 300ms)) return false;
   Random& random = world_.random();
   choose_survivor();
   if (may_be_stale) leave_survivor_behind();

@@ -62,13 +62,14 @@ void Terms::report(Now now) {
   report.retired_in = state_.retired_in;
   report.branch = state_.vote.origin.branch;
   report.settled = state_.store.settled();
-  report.final_through = state_.store.final_through();
-  report.revisions_final_before = state_.store.late_settled();
   report.clock = std::max(clock_.steadied(now).wall, clock_.kept(now));
   report.uptime = now.steady - state_.started_at;
   canvass_.tell(report);
   report_was_early_ = report.canvassing;
   if (report.accepted) {
+    const Store::Final kept = state_.store.final_under(*report.accepted);
+    report.final_through = kept.through;
+    report.revisions_final_before = kept.revisions_before;
     for (Stream& stream : report.accepted->streams) {
       const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;
       const bool own = report.term.proposer == state_.self;

@@ -132,6 +132,15 @@ class Store {
   // Every record up to here is held and final. After a restart the log shows more than `settled`.
   virtual Instant final_through() const = 0;
 
+  // I8. How much of what is final a forced term would keep, if it were built on `accepted`. A
+  // replica may have caught up with a later config that it could not accept, and the term drops the
+  // batches that only the later one allows.
+  struct Final {
+    Instant through;
+    Instant revisions_before;
+  };
+  virtual Final final_under(const Config& accepted) const = 0;
+
   // While it is given settings, it expires by those, even if the frontier is stalled (E2).
   virtual void press(const Settings* latest) = 0;
 

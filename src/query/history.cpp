@@ -209,6 +209,22 @@ class StoredHistory final : public History {
   Instant settled() const override { return store_.settled; }
   Instant late_settled() const override { return std::max(base(), store_.late_frontier); }
   Instant final_through() const override { return store_.whole_through(nullptr); }
+  Final final_under(const Config& accepted) const override {
+    Final kept{final_through(), late_settled()};
+    for (const auto& [id, state] : store_.index.streams()) {
+      const Stream* stream = accepted.find(id);
+      if (stream != nullptr ? !stream->closed : raw(id) <= accepted.streams_opened) continue;
+      for (const BatchRef& batch : state.batches) {
+        if (stream != nullptr && batch.number <= stream->cut.count) continue;
+        if (batch.saved > 0) kept.through = std::min(kept.through, batch.stamps.least - 1ns);
+        if (batch.rejected != TimeSpan{})
+          kept.revisions_before = std::min(kept.revisions_before, batch.reach);
+      }
+    }
+    kept.through = std::max(kept.through, base());
+    kept.revisions_before = std::clamp(kept.revisions_before, base(), kept.through);
+    return kept;
+  }
   void press(const Settings* latest) override { retention_.press(latest); }
 
   Instant base() const override { return store_.base->at(); }

@@ -4,6 +4,8 @@ import re
 import signal
 import time
 
+import freezeframe
+import pytest
 from harness import Cluster, eventually
 from nodes import kill_nodes, settle, start_nodes
 from usage import (MakeCluster, digest, digests, import_text, loaded, nanos, now, picture, place,
@@ -56,6 +58,8 @@ def test_a_stale_survivor_changes_no_answer(make_cluster: MakeCluster) -> None:
 
     eventually(lambda: cluster.json("dataset", "list", "--json")["datasets"][0]["lost"])
     check(cluster)
+    with pytest.warns(freezeframe.DataWarning, match="may be out of date: breaker"):
+        freezeframe.connect(cluster.file).at(nanos(later), sensors="breaker")
     fired = save(cluster, "breaker", 9)
     eventually(lambda: fired in cluster("hold", "list", "--json").stdout
                or cluster.json("trigger", "list", "--json")["triggers"][0]["firings"])

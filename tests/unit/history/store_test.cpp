@@ -63,6 +63,26 @@ TEST(Store, HoldsOnlyWhatIsSynced) {
   EXPECT_EQ(rig->held(one).count, 2);
 }
 
+TEST(Store, VouchesForNoRecordThatItsAcceptedConfigWouldDrop) {
+  Rig rig;
+  append(rig, one, 1, 4);
+  append(rig, two, 1, 4);
+  rig.run();
+  rig->settle(start + 4ms);
+  Config accepted;
+  accepted.streams = {{.id = one}, {.id = two}};
+  accepted.streams_opened = 2;
+  EXPECT_EQ(rig->final_under(accepted).through, start + 4ms);
+
+  accepted.streams.back() = {.id = two, .cut = {2, start + 2ms}, .closed = true};
+  EXPECT_EQ(rig->final_under(accepted).through, start + 3ms - 1ns);
+
+  accepted.streams.pop_back();
+  accepted.streams_opened = 1;
+  EXPECT_EQ(rig->final_under(accepted).through, start + 1ms - 1ns);
+  EXPECT_EQ(rig->final_under(accepted).revisions_before, start + 1ms - 1ns);
+}
+
 TEST(Store, RefusesABodyThatDoesNotDecode) {
   Rig rig;
   Batch batch = batch_of(one, 1);
