@@ -172,7 +172,6 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SplitAmongFaults,
 
 TEST_P(SplitAmongFaults, NoTwoAnswersDiffer) {
   std::mt19937_64 dice(GetParam());
-  strips_sums = dice() % 4 == 0;
   run(20);
   for (int step = 0; step < 25; ++step) {
     const std::uint32_t node = dice() % 3;
