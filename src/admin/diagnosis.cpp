@@ -6,7 +6,6 @@
 
 #include "admin/clock_report.h"
 #include "admin/draining.h"
-#include "admin/releases.h"
 #include "admin/sensor_listing.h"
 #include "admin/timing.h"
 #include "base/fail.h"
@@ -354,16 +353,26 @@ void warn_of_versions(Diagnosis& diagnosis) {
     text += fmt::format("{}{} on {}", text.empty() ? "" : ", ", version, count);
   }
   diagnosis.warnings.push_back("the nodes run different versions: " + text);
-  for (const GroupDiagnosis& group : diagnosis.groups) {
-    if (!group.replacement) continue;
-    const auto node =
-        std::ranges::find(diagnosis.nodes, group.replacement->joining, &NodeDiagnosis::id);
-    if (node == diagnosis.nodes.end() || !node->machine.running ||
-        is_at_least({0, 7}, node->machine.version))
+}
+
+// U1, U2. A node is too old for its own groups' levels, and a spare for any group's.
+void warn_of_old_nodes(const Survey& survey, Diagnosis& diagnosis) {
+  FeatureLevel highest{};
+  std::map<NodeId, FeatureLevel> needed;
+  for (const auto& [id, status] : survey.status) {
+    const FeatureLevel level = level_reached(status);
+    highest = std::max(highest, level);
+    const Group* group = survey.catalog->find(id);
+    for (const NodeId node : group != nullptr ? replicas_of(*group) : Nodes())
+      needed[node] = std::max(needed[node], level);
+  }
+  for (const auto& [node, machine] : survey.nodes) {
+    const bool is_spare = !needed.contains(node);
+    if (machine.version.empty() || level_of(machine.version) >= (is_spare ? highest : needed[node]))
       continue;
     diagnosis.warnings.push_back(fmt::format(
-        "node {} runs {}, so it cannot finish joining {} if that has records of 0.7.0: upgrade it",
-        raw(node->id), node->machine.version, describe_group(group.id)));
+        "node {} runs {}, which is too old, so {}; upgrade it", raw(node), machine.version,
+        is_spare ? "it is given no replica" : "its upgraded peers keep it out"));
   }
 }
 
@@ -560,6 +569,7 @@ Result<Diagnosis> diagnose(const Survey& survey, const std::string& dataset, boo
   warn_of_processes(survey, diagnosis);
   std::ranges::move(clock_warnings(survey), std::back_inserter(diagnosis.warnings));
   warn_of_versions(diagnosis);
+  warn_of_old_nodes(survey, diagnosis);
   return diagnosis;
 }
 

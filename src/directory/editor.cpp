@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "base/version.h"
 #include "directory/decide.h"
 #include "directory/labels.h"
 #include "directory/names.h"
@@ -27,20 +28,6 @@ constexpr std::size_t entry_size_max = batch_size_max - 1024;
 
 // About a millisecond of work, after which the node's live replicas get a turn.
 constexpr std::size_t replay_bytes_per_turn = 128 << 10;
-
-// A restore decodes each entry and encodes it again. One of 0.6.0 or before leaves out all that it
-// does not know, such as a channel's scale, and it cannot tell that a backup of 0.7.0 has those.
-// Its entries are known by their lack of `credentials`.
-Result<> check_can_restore(const RestoreEntry& change) {
-  Entry entry{.credentials{{.serial = "not given"}}};
-  codec::Reader reader(change.entry.span());
-  reader.get(entry);
-  if (!reader.ok() || entry.credentials.empty() || entry.credentials.front().serial != "not given")
-    return {};
-  return fail(ErrorCode::unsafe,
-              "this `restore` is of release 0.6.0 or before, and could leave out parts of the "
-              "backup; use the command of the nodes' release");
-}
 
 // Every other entry of a client's has a time or an edit.
 Changed::Trace trace_of(const Entry& entry) {
@@ -231,11 +218,8 @@ Result<> Editor::make_change(Request& request, Now now) {
   if (followed && catalog_.dropped_groups.contains(followed->anchor))
     return fail(ErrorCode::not_found, "dataset '{}' was dropped", followed->dataset);
   if (!author.user.empty()) TRY(check_text("the user's name", author.user));
-  if (const auto* restored = std::get_if<RestoreEntry>(&change)) TRY(check_can_restore(*restored));
-  // As the next writer, 0.7.0 would take a later hold to cover the firings before it.
-  if (const auto* note = std::get_if<NoteFirings>(&change);
-      note != nullptr && note->ahead_of != 0 && reconciler_.has_peer_of_another_release())
-    return fail(ErrorCode::unavailable, "firings are logged in order until the upgrade has ended");
+  // U2. A restore encodes each entry again, and would leave out what its release does not know.
+  if (is_one_of<RestoreEntry>(change) && !withdrawn) return fail(too_old_error("`restore`"));
   const std::uint32_t least_group_id =
       is_one_of<CreateDataset, AddGroup>(change) ? reconciler_.losses().free_group_id(catalog_) : 0;
   // Clocks that are behind must not take a retired sensor out of pictures early.

@@ -1,5 +1,4 @@
 #include "directory/reconciler.h"
-#include "base/version.h"
 
 #include <algorithm>
 
@@ -213,13 +212,6 @@ Instant Reconciler::passed_by(const std::string& dataset, const Catalog& catalog
       passed = std::max(passed, frontier_of(watch->second.status));
   }
   return passed;
-}
-
-bool Reconciler::has_peer_of_another_release() const {
-  const auto own = watches_.find(directory_group);
-  return own != watches_.end() && std::ranges::any_of(own->second.status, [](const auto& each) {
-           return !each.second.version.empty() && each.second.version != release_version();
-         });
 }
 
 // A new writer has yet to hear every node, and a restart explains as much.

@@ -36,8 +36,6 @@ class Reconciler {
   // The latest instant that its groups are known to have passed, for a live dataset.
   Instant passed_by(const std::string& dataset, const Catalog& catalog) const;
 
-  bool has_peer_of_another_release() const;  // Among the directory's replicas.
-
   Uptime due() const { return due_; }
 
   // Why a dead replica is not being replaced, and why a drain stands still.

@@ -121,7 +121,6 @@ void pack_absences(Config& config) {
   forget_if_full(config);
 }
 
-// A reader of an earlier release does not say how far back it looks, so all the latest are given.
 std::vector<Stretch> absences_for(const Config& config, const RangeQuery& query,
                                   bool until_record) {
   std::vector<Stretch> found;

@@ -116,11 +116,9 @@ Result<> Scan::take(std::size_t part, const Answer& answer) {
   if (!left_out_.empty()) TRY(drop_left_out(page));
   lock.lock();
   RangeQuery& asked = range_of(feed.question.query);
-  // A replica of an earlier release gives other records instead. Its dataset has no such rows.
-  const bool has_none = asked.file_rows_only && !answer.content.knows_given_way;
-  if (page.records.size() > 0 && !has_none) feed.ready = std::move(page);
+  if (page.records.size() > 0) feed.ready = std::move(page);
   asked.after = range->next;
-  feed.more = range->next.has_value() && !has_none;
+  feed.more = range->next.has_value();
   feed.asking = false;
   return {};
 }

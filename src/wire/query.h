@@ -112,7 +112,7 @@ struct DigestQuery {
 // One page of the rejected records whose base time is in (from, to], among delivered batches.
 // The late log is part of no snapshot: any span may be asked for, and it may gain records later.
 struct LateQuery {
-  // All but the first are notices beside a final answer. An earlier release gives a page anyway.
+  // All but the first are notices beside a final answer.
   enum class Want : std::uint8_t {
     entries,
     sensors_in_span,     // Those for which the view with late records has more in (from, to].
@@ -248,16 +248,16 @@ struct QueryAnswer {
   std::vector<MovedSensor> moves;
 
   std::uint64_t labels_version = 0;     // From the group's settings.
-  Revision revision;                    // As asked. A replica that knows of none leaves it out.
-  bool follows_plan = false;            // A replica that knows of no ChannelPlan leaves it out.
+  Revision revision;                    // As asked.
+  bool follows_plan = false;            // Always set, for release 0.8.0.
   std::vector<SensorId> late_sensors;   // For a LateQuery that wants them. Rising.
   std::uint64_t omissions_version = 0;  // From the group's settings.
   // For `sensors_in_picture`: their latest late records, since another group may have later ones.
   std::vector<RangePosition> late_latest;
   std::uint64_t batches_held = 0;  // For the late log of an open archive, which has no revisions.
-  bool knows_given_way = false;    // A replica that does not leaves it out.
+  bool knows_given_way = false;    // As `follows_plan`.
   std::vector<std::uint32_t> rivalled;  // Places in the query's `doubted`. Rising.
-  bool judges_channels = false;         // By a plan's qualities and scaled angles.
+  bool judges_channels = false;         // As `follows_plan`.
   std::vector<MovedSensor> arrivals;    // If asked for: each sensor's last move into this group.
 };
 

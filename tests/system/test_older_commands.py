@@ -6,7 +6,8 @@ from pathlib import Path
 from harness import Cluster, eventually
 from test_backup_earlier_copies import vault
 from usage import MakeCluster
-from wire import START, append, dial, i64, message, sized, u8, u64
+from wire import (MESSAGE, NONE, START, append, dial, i64, listed, message, sized, some, u8, u32,
+                  u64)
 
 __all__ = ["vault"]
 
@@ -31,6 +32,28 @@ def test_an_old_backup_gets_no_base(make_cluster: MakeCluster) -> None:
 
     eventually(lambda: size_of_base(True))
     assert size_of_base(False) == 0
+
+
+def test_an_old_restore_cannot_begin(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=1, tls=True)
+
+    def begin_restore(withdrawn: bytes) -> bool:
+        """It tries each version that the catalogue may have. Returns whether it has begun."""
+        set_restoring = u8(7) + sized(u64(1))
+        entry = sized(u64(0), listed([set_restoring]), NONE, sized(), listed([]), listed([]))
+        for node in cluster.nodes:
+            with dial(cluster, node, "admin") as line:
+                for version in range(40):
+                    change = u8(17) + sized(u64(1), sized(entry), some(u64(version)))
+                    ask = sized(change, sized(), NONE, withdrawn)
+                    request = sized(u64(1000 * len(withdrawn) + version), u8(0), ask)
+                    line.send(u8(MESSAGE) + sized(sized(u32(2**32 - 1), u8(4), request)))
+                line.send(message("AskStatus"))
+                assert line.wait_for("ReplicaStatus", 60)
+        return "restore" in cluster("replace", "--after", "never", expect=None).stderr
+
+    assert not begin_restore(NONE)
+    eventually(lambda: begin_restore(some(u8(0))))
 
 
 def test_a_backup_has_a_format_that_earlier_releases_refuse(trio: Cluster, vault: Path) -> None:

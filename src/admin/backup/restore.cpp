@@ -10,7 +10,6 @@
 #include "admin/backup/replica_files.h"
 #include "admin/backup/restored_settings.h"
 #include "admin/backup/tier_contents.h"
-#include "admin/releases.h"
 #include "admin/timing.h"
 #include "base/check.h"
 #include "base/overloaded.h"
@@ -268,9 +267,6 @@ class Restore {
     const Instant own_clock = wall_now();
     time_told_ = steady_now();
     const ClusterStatus status = admin_.status();
-    // O5. A node of 0.7.0 would take the pins of the dataset's own sources for the new one's.
-    const bool inherits = !backup_.tier.empty() && !dataset.tier_sources.empty();
-    TRY(check_upgraded_to({0, inherits ? 8 : 7}, status));
     if (loses_)
       time_ = TRY(latest_present(status, own_clock, backup_.uploaded_through - dataset.max_skew));
     if (loses_ && tiers_time_)
@@ -319,8 +315,7 @@ class Restore {
     GroupStatus releases;
     for (const NodeId node : running)
       releases[node] = TRY(calls_.status(node, directory_group, AskStatus{.measures_room = true}));
-    // An earlier release cannot start from a log that has sheets.
-    TRY(check_upgraded_to({0, 7}, {{directory_group, releases}}));
+    TRY(check_have_level(FeatureLevel::release_0_8, releases));
     free_group_id_ =
         std::max(id_above_all_in(status), id_above_all_in({{directory_group, releases}}));
     if (running.size() < directory::roster_size) {

@@ -4,22 +4,16 @@ from bisect import bisect_right
 from collections.abc import Iterator
 
 from .history import History
-from .record import MAX_SKEW, Breach, Gap, Read, Record
-
-# Up to 0.4.0 a gap starts at the script's last seal, which trails its records by the lateness.
-UNSEALED_MAX = 500_000_000 + MAX_SKEW
+from .record import Breach, Gap, Read, Record
 
 
 def check_absences(record: Record, history: History) -> Iterator[Breach]:
     """A group has room for more absences of a few sensors than an audit makes."""
-    # The reader of 0.2.0 itself makes up a gap after a move, whatever the nodes tell it.
-    reads = [read for read in record.reads
-             if read.kind == "gaps" and read.code == 0 and not read.old_reader]
-    for gap, unsealed in {(gap, UNSEALED_MAX * read.superseded)
-                          for read in reads for gap in read.gaps}:
+    reads = [read for read in record.reads if read.kind == "gaps" and read.code == 0]
+    for gap in {gap for read in reads for gap in read.gaps}:
         records = history.by_sensor[gap.sensor]
         first, last = (bisect_right(records, (at, 2**63))
-                       for at in (gap.start + unsealed, gap.end - 1))
+                       for at in (gap.start, gap.end - 1))
         for stamp, number in records[first:last]:
             yield Breach("D15", f"{gap} has a record at {stamp}: {history.sendings[number][0]}")
     whole = [read for read in reads if read.final and not read.prefix and not read.restored]
@@ -29,8 +23,7 @@ def check_absences(record: Record, history: History) -> Iterator[Breach]:
     for read in reads:
         ours, theirs = _covered(read, last_read), _covered(last_read, read)
         if read.superseded:
-            ours = {true for gap in ours for true in _without_records(gap, theirs, history)}
-            # Such a reader leaves out the time for which a script had a sensor and saved nothing.
+            # A reader of 0.8.0 leaves out the time when a script had a sensor and saved nothing.
             ours = {_around(gap, theirs) for gap in ours}
             theirs -= {gap for gap in theirs - ours if _may_be_a_scripts(gap, last_read, read)}
         if differ := ours ^ theirs:
@@ -52,11 +45,3 @@ def _around(gap: Gap, true: set[Gap]) -> Gap:
 def _may_be_a_scripts(gap: Gap, whole: Read, read: Read) -> bool:
     """A script takes a sensor on only after a silence, which must then lie before the span."""
     return gap.start == max(read.start, whole.start)
-
-
-def _without_records(gap: Gap, true: set[Gap], history: History) -> set[Gap]:
-    """An earlier release's gap, less what it has before the last records of that silence."""
-    stamps = [stamp for stamp, _ in history.by_sensor[gap.sensor]
-              if gap.start < stamp <= gap.start + UNSEALED_MAX]
-    same = {gap._replace(start=start) for start in (gap.start, *stamps)} & true
-    return same if same or (stamps and stamps[-1] >= gap.end) else {gap}

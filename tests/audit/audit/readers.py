@@ -30,7 +30,7 @@ def perform(client: Client, dataset: str, read: Read) -> Read:
         error=answer.error, printed=len(answer.printed), rows=[], late=[], counts={}, gaps=[],
         fingerprint=hashlib.sha1(answer.printed).hexdigest(), token="", windows=[],
         chose_revision=read.with_late and not read.revision,
-        noticed=answer.noticed)
+        superseded=client.superseded, noticed=answer.noticed)
     if f"no sensor of class '{read.of_class}' matches" in read.error:  # So it must have no record.
         read.code, read.fingerprint = 0, ""
     if read.chose_revision:
@@ -89,6 +89,8 @@ class Readers:
         self._answered: list[Read] = []
 
     def _perform(self, read: Read, upgraded: bool = False) -> Read:
+        if read.of_class and self._client.superseded:  # Its rule for a class's members differs.
+            read, upgraded = dataclasses.replace(read, server=""), True
         client = self._client.operator() if upgraded and not read.server else self._client
         self._record.reads.append(read := perform(client, self._record.dataset, read))
         return read

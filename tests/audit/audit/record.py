@@ -90,7 +90,6 @@ class Read:
     final: bool = False  # Made after every fault had ended.
     restored: bool = False  # Asked of a cluster that was restored from a backup.
     server: str = ""  # Asked of the `serve` there, and not by a command.
-    old_reader: bool = False  # Of 0.2.0 or earlier.
     superseded: bool = False  # By the program that the run upgrades from.
     with_late: bool = False
     revision: int | None = None

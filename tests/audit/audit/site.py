@@ -79,6 +79,7 @@ class Client:
         self.cluster_file = cluster_file
         self.folder = folder
         self.upgraded: Client | None = None
+        self.superseded = False  # The run upgrades from this program.
         self._locks: dict[str, threading.RLock] = defaultdict(threading.RLock)
         self.address = "127.0.0.1"  # Where gateways find the devices.
         self.env = {"FREEZEFRAME_REALTIME": "0", **os.environ,

@@ -112,6 +112,7 @@ def visit(client: Client, seed: int, seconds: float, period_s: float,
           upgrade_to: Path | None) -> Record:
     """Loads a cluster whose machines are someone else's to fail. Only the clients fail here."""
     record, draw = Record(), random.Random(seed)
+    client.superseded = upgrade_to is not None
     with load(client, record, seed, period_s) as (writers, fleet, relays):
         fleet.pair.failures += [Failure(n, 0, NEVER) for n in range(2)]  # Their links may be cut.
         groups = groups_of({name: client.status(name) for name in DATASETS})
@@ -157,6 +158,7 @@ class Trial:
             features: Features) -> None:
         """Goes on for that long, and until it has tried every kind of fault."""
         site, record = self.site, self.record
+        site.superseded = upgrade_to is not None
         site.create(SPARES)
         site.add_collectors(site.program)
         if self._seed % 3 == 0:

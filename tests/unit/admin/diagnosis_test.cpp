@@ -249,8 +249,24 @@ TEST_F(Diagnose, PromisesOnlyASpareThatTheDirectoryWouldTake) {
 }
 
 TEST_F(Diagnose, WarnsOfMixedVersions) {
-  for (auto& [node, machine] : survey.nodes) machine.version = raw(node) == 0 ? "0.1.0" : "0.2.0";
-  EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("0.1.0 on 1, 0.2.0 on 2")));
+  for (auto& [node, machine] : survey.nodes) machine.version = raw(node) == 0 ? "0.8.0" : "0.9.0";
+  EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("0.8.0 on 1, 0.9.0 on 2")));
+  EXPECT_THAT(diagnosis().warnings, testing::Each(testing::Not(HasSubstr("too old"))));
+}
+
+TEST_F(Diagnose, NamesEachNodeThatIsTooOld) {
+  survey.nodes[NodeId{0}].version = "0.7.0";
+  survey.nodes[NodeId{1}].version = "0.8.0";
+  survey.nodes[NodeId{3}] = {.host = "3", .running = true, .version = "0.8.0"};
+  const auto too_old = [&] {
+    std::vector<std::string> warnings = diagnosis().warnings;
+    std::erase_if(warnings, [](const auto& each) { return each.find("too old") == each.npos; });
+    return warnings;
+  };
+  EXPECT_THAT(too_old(), ElementsAre(HasSubstr("node 0 runs 0.7.0")));
+  replica(2).config->level = FeatureLevel::release_0_9;
+  EXPECT_THAT(too_old(),
+              ElementsAre(HasSubstr("node 0"), HasSubstr("node 1"), HasSubstr("given no replica")));
 }
 
 }  // namespace
