@@ -80,8 +80,9 @@ def test_a_span_that_comes_back_with_its_files_is_uploaded_again(site: Site) -> 
     cluster = site.cluster(store := site.folder())
     cluster("dataset", "set", "live", "--tier", store.url, "--retention", "61s", "--yes")
     written = fill(cluster, 200)  # So that an index is among them.
+    last = fill(cluster)  # A restarted node knows as final only the revisions beneath its log.
     before = answers(cluster, written)
-    await_cut(cluster, store, written.end)
+    await_cut(cluster, store, last.end)
     cluster.kill(2, signal.SIGTERM)
     shutil.copytree(cluster.data_dir(2), old_disk := site.path / "old-disk")
     start_nodes(cluster, 2)
@@ -90,6 +91,7 @@ def test_a_span_that_comes_back_with_its_files_is_uploaded_again(site: Site) -> 
     for node in 0, 1, 2:
         cluster.wipe(node)
     old_disk.rename(cluster.data_dir(2))
+    unknown = now()
     start_nodes(cluster, 0, 1, 2)
     eventually(lambda: cluster("recover", "--trust-disks"))
     cluster("dataset", "set", "live", "--retention", "forever")
@@ -99,3 +101,4 @@ def test_a_span_that_comes_back_with_its_files_is_uploaded_again(site: Site) -> 
     cluster.close()
     restore(new := site.cluster(store), store)
     assert answers(new, written) == before
+    assert "a forced recovery gave up" in new("at", unknown, expect=4).stderr
