@@ -478,7 +478,9 @@ ReplicaStatus Replica::status(Now now) const {
   }
   status.keeping = state_.store.keeping();
   status.intact = state_.intact();
-  status.final_through = state_.store.final_through();
+  status.final_through = state_.vote.accepted
+                             ? state_.store.final_under(*state_.vote.accepted).through
+                             : beginning_of_time;
   peers_.describe(status);
   status.uptime = now.steady - state_.started_at;
   status.life = state_.vote.origin.life;

@@ -129,12 +129,10 @@ class Store {
   // The same for every stream, side streams too, which `settled` may pass (L2).
   virtual Instant late_settled() const = 0;
 
-  // Every record up to here is held and final. After a restart the log shows more than `settled`.
-  virtual Instant final_through() const = 0;
-
-  // I8. How much of what is final a forced term would keep, if it were built on `accepted`. A
-  // replica may have caught up with a later config that it could not accept, and the term drops the
-  // batches that only the later one allows.
+  // I8. How much is held and final, and would be kept by a forced term that is built on `accepted`.
+  // After a restart the log shows more than `settled`. But a replica may have caught up with a
+  // later config that it could not accept, and the term drops the batches that only the later one
+  // allows.
   struct Final {
     Instant through;
     Instant revisions_before;

@@ -208,9 +208,8 @@ class StoredHistory final : public History {
   }
   Instant settled() const override { return store_.settled; }
   Instant late_settled() const override { return std::max(base(), store_.late_frontier); }
-  Instant final_through() const override { return store_.whole_through(nullptr); }
   Final final_under(const Config& accepted) const override {
-    Final kept{final_through(), late_settled()};
+    Final kept{store_.whole_through(nullptr), late_settled()};
     for (const auto& [id, state] : store_.index.streams()) {
       const Stream* stream = accepted.find(id);
       if (stream != nullptr ? !stream->closed : raw(id) <= accepted.streams_opened) continue;
