@@ -4,10 +4,10 @@ import re
 import signal
 import time
 
-import freezeframe
 import pytest
 from harness import Cluster, eventually
 from nodes import kill_nodes, settle, start_nodes
+from python_package import freezeframe
 from usage import (MakeCluster, digest, digests, import_text, loaded, nanos, now, picture, place,
                    rows, save, shifted)
 
