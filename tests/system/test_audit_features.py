@@ -95,7 +95,7 @@ Plant = Callable[[Example], object]
 
 GRANTED: list[Plant] = [
     lambda r: None,
-    lambda r: (change(r.gone, rows=rows(30)), r.silent.rows.clear()),
+    lambda r: r.gone.rows.append(r.silent.rows.pop()),
     lambda r: change(r.staying, rows=[]),
     lambda r: fire_unseen(r, 45),
     lambda r: expire(r.rolled_up, end=3 * ROLLUP_STEP + 1),

@@ -74,7 +74,8 @@ def test_a_class_needs_another_only_for_a_sensor_that_has_yet_to_report(cluster:
     save(cluster, "breaker", 1)
     cluster("sensors", "breaker", "--move-to-class", "remote")
     silent = now()
-    arrived = save(cluster, "breaker", 2)
+    save(cluster, "breaker", 2)
+    arrived = now()
     assert [row["values"] for row in picture(cluster, silent, *NEW)] == [{"v": 1}]
     with paused(cluster, *away["members"]):
         assert [row["values"] for row in picture(cluster, "now", *NEW)] == [{"v": 2}]
