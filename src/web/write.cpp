@@ -1,6 +1,8 @@
 // The page that does what `write` does. Each request is a script of its own.
 #include <sys/mman.h>
 
+#include <nlohmann/json.hpp>
+
 #include "runtime/descriptor.h"
 #include "runtime/hooks.h"
 #include "text/time_text.h"
@@ -12,17 +14,58 @@
 namespace freezeframe::web {
 namespace {
 
-// The answers of one request, which go to its client as they are printed.
-struct Answers {
+// The answers to 200,000 lines or so.
+constexpr std::size_t withheld_bytes_max = 16 << 20;
+constexpr std::size_t answers_piece_size = 64 << 10;
+
+std::string error_in(const std::string& answer) {
+  const auto parsed = nlohmann::json::parse(answer, nullptr, false);
+  return parsed.is_object() ? parsed.value("error", "") : answer;
+}
+
+// The answers of one request, which go to its client as they are printed. Many clients look only at
+// the status, so none goes while every line so far is invalid.
+class Answers {
+ public:
+  explicit Answers(Response& response) : response_(response) {}
+
   // The records are written whether or not the client stays to hear of it.
   static ssize_t write(void* cookie, const char* text, std::size_t size) {
-    auto& self = *static_cast<Answers*>(cookie);
-    if (self.sent) self.sent = self.response.write({text, size});
+    static_cast<Answers*>(cookie)->add({text, size});
     return static_cast<ssize_t>(size);
   }
 
-  Response& response;
-  Result<> sent;
+  Result<> finish() const {
+    if (first_invalid_.empty() || !are_all_invalid_) return sent_;
+    return fail(ErrorCode::invalid, "no record was saved, since every line is invalid; {}",
+                error_in(first_invalid_));
+  }
+
+ private:
+  void add(std::string_view text) {
+    unsent_ += text;
+    while (are_all_invalid_) {
+      const std::size_t end = unsent_.find('\n', checked_);
+      if (end == std::string::npos) break;
+      const std::string_view line = std::string_view(unsent_).substr(checked_, end - checked_);
+      are_all_invalid_ = line.starts_with(R"({"status": "invalid")");
+      if (first_invalid_.empty()) first_invalid_ = line;
+      checked_ = end + 1;
+    }
+    if (are_all_invalid_ && unsent_.size() <= withheld_bytes_max) return;
+    const std::size_t size = are_all_invalid_ ? checked_ : unsent_.size();
+    for (std::size_t at = 0; at < size && sent_; at += answers_piece_size)
+      sent_ = response_.write({&unsent_[at], std::min(answers_piece_size, size - at)});
+    unsent_.erase(0, size);
+    checked_ = 0;
+  }
+
+  Response& response_;
+  Result<> sent_;
+  std::string unsent_;
+  std::size_t checked_ = 0;  // The bytes of it that are whole answers, all `invalid`.
+  bool are_all_invalid_ = true;
+  std::string first_invalid_;
 };
 
 Result<Descriptor> as_file(const std::string& text) {
@@ -69,12 +112,12 @@ Result<> serve_write(const Request& request, Call& call) {
   std::string body = TRY(call.response.read_body());
   const Descriptor input = TRY(as_file(TRY(lines_in(std::move(body), *coding))));
   call.response.type = "application/x-ndjson";
-  Answers answers{call.response};
+  Answers answers(call.response);
   std::FILE* output = ::fopencookie(&answers, "w", {.write = Answers::write});
   if (output == nullptr) return fail_errno("answer", "the request");
   const Result<> written = write_lines(call.site.cluster_file(), options, input.get(), output);
   std::fclose(output);
-  if (written || written.error().code == ErrorCode::rejected) return answers.sent;
+  if (written || written.error().code == ErrorCode::rejected) return answers.finish();
   // Full disks are one more reason for no progress: the lines may yet be saved.
   const auto& [code, message] = written.error();
   return fail(code == ErrorCode::no_space ? ErrorCode::unavailable : code, "{}", message);

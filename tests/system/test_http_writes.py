@@ -64,6 +64,17 @@ def test_a_body_that_cannot_be_read_is_refused(trio: Cluster) -> None:
     assert picture(trio, "now") == []
 
 
+def test_a_body_of_only_invalid_records_is_refused(trio: Cluster) -> None:
+    connection = connect(Site(trio, "--allow-writes"))
+    line = json.dumps({"sensor": "a", "values": {"v": "230.1"}}) + "\n"
+    for count in 1, 5000:  # The answers to the second would fill several pieces.
+        status, [answer] = post(connection, line * count)
+        assert status == 400 and "every line is invalid; line 1: " in answer["message"]
+    assert picture(trio, "now") == []
+    status, answers = post(connection, line * 5000 + LINE)
+    assert (status, [each["status"] for each in answers]) == (200, ["invalid"] * 5000 + ["saved"])
+
+
 def test_without_tls_it_only_reads_unless_told_otherwise(trio: Cluster) -> None:
     status, [answer] = post(connect(Site(trio)), LINE)
     assert status == 403 and "--allow-writes" in answer["message"]
