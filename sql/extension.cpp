@@ -165,7 +165,7 @@ bool add_functions(duckdb_connection connection) {
       {"freezeframe_range", 2, read_range, of_an_answer({"long", "every"}), session},
       {"freezeframe_summary", 2, read_summary, of_an_answer({"points", "every"}), session},
       {"freezeframe_events", 2, read_events, of_an_answer({"where", "condition"}), session},
-      {"freezeframe_gaps", 2, read_gaps, of_a_listing({"with_late", "revision"}), session},
+      {"freezeframe_gaps", 2, read_gaps, of_a_listing({"with_late", "revision", "warn"}), session},
       {"freezeframe_late", 2, read_late, of_a_listing({"long", "every_reason", "alias", "counts"}),
        session},
       {"freezeframe_notices", 2, read_notices, of_a_read({}), session},

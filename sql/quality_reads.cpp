@@ -20,7 +20,11 @@ Result<TableRead> read_gaps(Use use) {
     tables::add_rows(rows, TRY(use.reader->gaps(use.instants[0], use.instants[1], use.options)));
     return give(rows);
   };
-  return TableRead{{specs, run}};
+  const auto notices = [=] {
+    return find_notices_beside_gaps(*use.reader, use.instants[0], use.instants[1], use.options,
+                                    Caller::library);
+  };
+  return TableRead{.whole = {specs, run}, .notices = notices};
 }
 
 Result<TableRead> read_late(Use use) {

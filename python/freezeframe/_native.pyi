@@ -192,6 +192,11 @@ def notices_of_picture(
 ) -> list[str]: ...
 
 
+def notices_beside_gaps(
+    reader: Reader, start: int, end: int, options: ReadOptions
+) -> list[str]: ...
+
+
 def notices_of_late_log(
     reader: Reader, start: int, end: int, options: ReadOptions
 ) -> list[str]: ...

@@ -370,6 +370,8 @@ def read_gaps(
 ) -> Table:
     columns = ("from", "to", "late_records") if with_late else ("from", "to")
     packed, dataset = source.reader.gaps(*span, options)
+    if source.warns:
+        warn_of(_native.notices_beside_gaps(source.reader, *span, options))
     rows = as_array(packed, _GAP_ROW)
     return Table({
         "sensor": Labels(rows["sensor"], source.adopt(dataset).names),

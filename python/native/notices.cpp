@@ -26,11 +26,19 @@ auto notices_of_picture(Reader& reader, std::int64_t at, const std::shared_ptr<R
   return texts_of(find_notices(reader, picture, options, Caller::library));
 }
 
+auto notices_beside_gaps(Reader& reader, std::int64_t from, std::int64_t to,
+                         const ReadOptions& options) {
+  const GilReleased released;
+  return texts_of(
+      find_notices_beside_gaps(reader, instant(from), instant(to), options, Caller::library));
+}
+
 }  // namespace
 
 void bind_notices(py::module_& module) {
   module.def("notices_of_span", notices_of_span);
   module.def("notices_of_picture", notices_of_picture);
+  module.def("notices_beside_gaps", notices_beside_gaps);
   module.def("notices_of_late_log", [](const Reader& reader, std::int64_t from, std::int64_t to,
                                        const ReadOptions& options) {
     return texts_of(find_late_log_notices(reader, instant(from), instant(to), options));

@@ -59,6 +59,13 @@ std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const R
   return notices;
 }
 
+std::vector<Notice> find_notices_beside_gaps(Reader& reader, Instant from, Instant to,
+                                             const ReadOptions& options, Caller caller) {
+  std::vector<Notice> notices;
+  add_common(notices, reader, std::array{from, to}, options, {}, caller);
+  return notices;
+}
+
 std::vector<Notice> find_late_log_notices(const Reader& reader, Instant from, Instant to,
                                           const ReadOptions& options) {
   std::vector<Notice> notices;

@@ -27,6 +27,10 @@ std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
 std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const ReadOptions& options,
                                  Caller caller);
 
+// For a listing of gaps, which has no row for a sensor whose records are all late.
+std::vector<Notice> find_notices_beside_gaps(Reader& reader, Instant from, Instant to,
+                                             const ReadOptions& options, Caller caller);
+
 // For a listing of the late log.
 std::vector<Notice> find_late_log_notices(const Reader& reader, Instant from, Instant to,
                                           const ReadOptions& options);

@@ -48,6 +48,17 @@ def test_python_warns_of_a_gap_and_a_backlog(trio: Cluster) -> None:
     assert warnings_of(lambda: ff.connect(trio.file, warn=False).at(end)) == []
 
 
+def test_its_gaps_name_a_sensor_whose_records_are_all_late(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 100)
+    end = nanos(save(trio, "sound")) + 300 * MS
+    trio("at", f"@{end}", "--wait", "30s")
+    write(trio, record("meter", 7, time=f"@{end - 100 * MS}"))
+    eventually(lambda: rows(trio, "late"))
+    assert warnings_of(lambda: ff.connect(trio.file).gaps(1, end)) == [LATE]
+    assert warnings_of(lambda: ff.connect(trio.file).gaps(1, end, with_late=True)) == []
+    assert warnings_of(lambda: ff.connect(trio.file, warn=False).gaps(1, end)) == []
+
+
 def test_so_does_sql_and_it_lists_them(trio: Cluster, capfd: pytest.CaptureFixture[str]) -> None:
     pytest.importorskip("duckdb", reason="Debian has no DuckDB")
     start, end = backlog(trio)
@@ -61,6 +72,8 @@ def test_so_does_sql_and_it_lists_them(trio: Cluster, capfd: pytest.CaptureFixtu
                    f"events({span}, condition := 'v > 5')"):
         assert said_by(f"from freezeframe_{source}") == [GAPS, LATE], source
     assert said_by(f"from freezeframe_range({span}, warn := false)") == []
+    assert said_by(f"from freezeframe_gaps({span})") == [LATE]
+    assert said_by(f"from freezeframe_gaps({span}, warn := false)") == []
     assert said_by(f"from freezeframe_at({end}, sensors := 'sound')") == []
     assert store.sql(f"from freezeframe_notices({span})").fetchall() == [
         ("gaps", "meter", GAPS), ("late", "meter", LATE)]
