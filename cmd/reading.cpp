@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <iostream>
 #include <thread>
 
 #include "base/bytes.h"
@@ -123,11 +124,12 @@ void Reading::explain_local_time(const std::vector<std::string>& texts) const {
   for (const std::string& text : texts) {
     const Result<Instant> here = parse_instant(text, local, now);
     if (!here || *here == parse_instant(text, absl::UTCTimeZone(), now).value_or(*here)) continue;
-    return fmt::print(
-        stderr,
+    // `publish` outlives the reader of its log. Unlike fmt::print, a stream does not throw then.
+    std::cerr << fmt::format(
         "'{}' names no zone, and is read in the local one, as {}. By default `import` "
         "reads such times as UTC: give --tz UTC for the same here\n",
         text, format_instant(*here));
+    return;
   }
 }
 

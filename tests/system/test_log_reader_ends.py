@@ -9,7 +9,7 @@ from typing import Any
 from gateways import settings
 from harness import PATIENCE_S, Cluster, eventually, private_host
 from pmu import Device
-from usage import picture, save
+from usage import import_text, picture, save
 
 
 def spawn_unread(cluster: Cluster, *args: object, **options: Any) -> subprocess.Popen[Any]:
@@ -41,6 +41,18 @@ def test_gateway_serve_and_publish_go_on(trio: Cluster) -> None:
         process.terminate()
         assert process.wait(PATIENCE_S) == 0
     device.close()
+
+
+def test_publish_goes_on_though_it_starts_with_a_notice(trio: Cluster) -> None:
+    import_text(trio, "a.csv", "time,v\n2024-01-01 12:00:00,1\n2024-01-01 12:00:01,2\n",
+                "--dataset", "event")
+    host = private_host()
+    publish = spawn_unread(trio, "publish", "--dataset", "event", "--rate", 1, "--c37118",
+                           f"{host}:4713", "--from", "2024-01-01 12:00:00", "--nominal-hz", 50,
+                           env={**trio.env, "TZ": "Europe/Paris"})
+    eventually(lambda: publish.poll() is not None or answers(host, 4713))
+    publish.terminate()
+    assert publish.wait(PATIENCE_S) == 0
 
 
 def test_a_service_that_cannot_start_still_has_its_exit_code(trio: Cluster) -> None:
