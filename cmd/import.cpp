@@ -282,7 +282,7 @@ Action define(CLI::App& app) {
       ->allow_extra_args(false);
   app.add_flag(
          "--no-backlog", arguments->import.no_backlog,
-         "No gateway will send the records of a gap in which a corrected clock is still unheard")
+         "No gateway will send the records of this gap, so the rows need not give way to them")
       ->needs(amend);
   app.add_flag("--same-units", arguments->import.same_units,
                "Values are in their sensor's units, where only one of the two states any")

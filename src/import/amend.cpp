@@ -438,6 +438,16 @@ class Amendment {
                   "cannot be undone: save the file with finer times, or load an archive",
                   recording.origin, describe_duration(unit), sensor.name, rate);
     }
+    // Evenly spaced times may all have been cut alike, and only one of its own records shows that.
+    if (rate > 0 && !report && !options_.no_backlog && unit <= 1ms &&
+        unit > period_of(rate) * 2 / 5) {
+      return fail(ErrorCode::invalid,
+                  "{}: its times are in units of {}, and no earlier record of sensor '{}' shows "
+                  "whether they are exact or too coarse, so its backlog could be shown beside "
+                  "them. An amendment cannot be undone: save the file with finer times, or give "
+                  "--no-backlog if no gateway will send the records of this gap",
+                  recording.origin, describe_duration(unit), sensor.name);
+    }
     const bool is_series = rate > 0 && clock_of(recording, sensor).is_series;
     if (!options_.no_backlog && rounding > (is_series ? tolerance_max : same_report_within))
       note_backlog_would_double(recording, "their times are coarser than its own");

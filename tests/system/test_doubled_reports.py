@@ -142,6 +142,17 @@ def test_times_too_coarse_for_the_rate_are_refused(trio: Cluster) -> None:
         assert shown(trio) == before
 
 
+def test_even_milliseconds_need_a_record_that_shows_them_exact(trio: Cluster) -> None:
+    trio("sensors", "meter", "--add", "v", "--rate", 1000)
+    first = reports()[0]
+    times = [first + n * 10**6 for n in range(40)]
+    file = table(trio, "a", times)
+    assert "--no-backlog" in trio("import", file, "--amend", "live", expect=1).stderr
+    assert not shown(trio)
+    trio("import", file, "--amend", "live", "--no-backlog")
+    assert shown(trio) == times
+
+
 def test_rows_that_may_not_give_way_are_named(trio: Cluster) -> None:
     trio("sensors", "meter", "--add", "v", "--rate", 1)
     first = reports()[0]
