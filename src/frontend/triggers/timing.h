@@ -33,6 +33,14 @@ constexpr Duration scout_turn_max = 10s;
 // One that names its devices checks those by themselves once other groups keep it so far behind.
 constexpr Duration scout_lead_min = 500ms;
 
+// It looks so often for a device that has gone on in a sensor which it does not follow. That sensor
+// must have reported for so long after the last that it does follow.
+constexpr Duration look_for_unfollowed_every = 3s;
+constexpr Duration outlasted_after = 1s;
+
+// Once that sensor is tagged, `status` says for so long that its earlier faults did not fire.
+constexpr Duration late_tag_shown_for = 1h;
+
 // A node's stop may wait this long.
 constexpr Duration patience = 1s;
 

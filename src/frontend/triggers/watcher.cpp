@@ -7,6 +7,7 @@
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
 #include "frontend/triggers/timing.h"
+#include "frontend/triggers/unfollowed.h"
 #include "runtime/clock.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
@@ -66,6 +67,7 @@ void Watcher::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     is_behind_ = false;
     const Result<> turn = take_turn();
+    if (turn && !is_behind_) look_for_unfollowed();
     set_trouble(trouble_after(turn));
     if (walk_ && logged_ != nullptr) {
       if (!is_behind_ && walk_->awaits_new_kin())
@@ -252,6 +254,15 @@ Result<> Watcher::tell_progress() {
   return {};
 }
 
+// The last finding stands while the cluster cannot tell.
+void Watcher::look_for_unfollowed() {
+  if (steady_now() < look_for_unfollowed_at_) return;
+  unfollowed_ = describe_unfollowed(trigger_, *dataset_, *connection_->reader,
+                                    {trigger_.noted_through, walk_->position()})
+                    .value_or(unfollowed_);
+  look_for_unfollowed_at_ = steady_now() + timing::look_for_unfollowed_every;
+}
+
 std::string Watcher::trouble_after(const Result<>& turn) {
   if (turn && std::exchange(moved_to_, walk_->position()) < walk_->position())
     moved_at_ = steady_now();
@@ -263,7 +274,7 @@ std::string Watcher::trouble_after(const Result<>& turn) {
   if (steady_now() > level_at_ + timing::stall_shown_after)
     return fmt::format("it has checked only up to {}, and the retention waits for it",
                        format_instant(moved_to_));
-  if (!walk_ || !walk_->misfit()) return {};
+  if (!walk_ || !walk_->misfit()) return unfollowed_;
   return walk_->misfit()->message;
 }
 

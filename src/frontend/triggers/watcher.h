@@ -68,6 +68,7 @@ class Watcher {
   Result<bool> is_kept(Instant at);
   Result<> tell_firings(Instant stable);
   Result<> tell_progress();
+  void look_for_unfollowed();
   std::string trouble_after(const Result<>& turn);
   void set_trouble(const std::string& why);
 
@@ -93,6 +94,8 @@ class Watcher {
   Instant moved_to_ = beginning_of_time;  // By the last turn that went well, and moved on.
   Uptime moved_at_;
   Uptime level_at_;  // When it was last not behind the frontier.
+  std::string unfollowed_;
+  Uptime look_for_unfollowed_at_ = long_ago;
 
   mutable std::mutex mutex_;
   std::string trouble_;
