@@ -47,3 +47,19 @@ moment. Only the next configuration tells them apart, and waiting for it would m
 **Tests.** `Scales.*`, `test_unannounced_changes.py`, `test_a_scale_that_changes_with_no_sign_gives_no_wrong_value`, `test_values_in_doubt.py`.
 
 **Cost.** A request every 10 s for each device, and one file a minute. A device that restarts with new scales has up to 10 s of sound values in doubt. If it does not answer while it runs, that is its whole connection. A change after the last configuration that a device ever gives stays unseen.
+
+## The last values were never judged
+
+**How it showed.** An independent test changed a scale silently, and within 10 s stopped the gateway, removed the device, gave the PMU another phasor, or started a standby and killed the writer. Each left 230 V for 2,300 V unmarked.
+
+**Fix.** A device is asked once more before it is let go, and its last values are marked if no answer comes. A new size vouches only if the kept channels keep their scales and at most one change was counted. A PMU that leaves its stream is marked. A standby's doubt of a CFG-2's values reaches to its partner's next request.
+
+| Not taken | Why |
+|---|---|
+| Marking a device that sends unasked at each stop | A mark is for good, so every restart would put up to a minute of sound values in doubt. The next run judges them. |
+| Marking a device that is never rechecked | That would be its whole connection. |
+| Marking the 10 s before each start with a new spool | Nothing suggests a change, and the partner has usually judged them. |
+
+**Cost.** A stop or a reload takes a round trip more, or 2 s if a connected device does not answer. A device that is down at a stop has its last 10 s in doubt, even if it comes back unchanged.
+
+**Left.** A killed gateway that never runs again with its spool judges nothing. `test_a_change_just_before_a_kill_is_marked_by_a_gateway_with_a_new_spool` shows that.

@@ -31,3 +31,13 @@
 **Tests.** `test_so_it_stays_once_the_first_has_gone`, `test_a_gateway_records_a_succession_only_where_it_can_tell`, `Kin.*`.
 
 **Cost.** A successor that was made before 0.9.0 is not followed until the operator gives it the tag.
+
+## A successor from before the tag
+
+**How it showed.** Once triggers went by `follows_sensor` alone, one on `North` never fired again if a gateway of 0.8.0 had made `North~2`, and nothing said so.
+
+**Fix.** A gateway tags such sensors if their records show that each began after the last had ended (`devices/past_successions.cpp`). Otherwise the watcher finds that its sensor has ended while a lookalike goes on, and `status` names the trigger (`frontend/triggers/unfollowed.cpp`).
+
+**Not taken.** Tagging the sensor that a gateway writes at its start. The catalogue cannot tell a successor from a namesake whose neighbour has gone, so that would bring back false firings.
+
+**Cost.** A trigger on one of two namesakes reads three pictures every 3 s. Faults between the nodes' upgrade and the tag do not fire, though `status` warns meanwhile and for an hour after.

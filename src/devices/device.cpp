@@ -1,5 +1,6 @@
 #include "devices/device.h"
 
+#include "devices/timing.h"
 #include "formats/c37/data.h"
 #include "runtime/monitoring/log.h"
 #include "text/time_text.h"
@@ -54,6 +55,7 @@ Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration me
       settings(std::move(given)),
       link(settings, host, *this),
       router_(router),
+      is_paired_(host.is_paired),
       measuring_time_(measuring_time) {
   link.on_former_host = [this](const std::string& former) { change_sender(former); };
 }
@@ -102,6 +104,8 @@ void Device::doubt_config2(Instant until) {
   const bool had_config3 = routed_config_ ? routed_config_->kind == c37::FrameKind::config3
                                           : link.last_run_had_config3();
   if (had_config3 || !second || !retells(*second, *config)) return;
+  // The other of a pair may go on reading by the old scale until it next asks, and be killed first.
+  if (is_paired_) until += settings.asks_every + timing::last_config_wait;
   for (std::size_t place = 0; place < config->pmus.size(); ++place) {
     if (give_same_values(config->pmus[place], second->pmus[place])) continue;
     misread_spans.push_back(
@@ -195,8 +199,12 @@ void Device::doubt_former_config(const c37::Frame& frame) {
   const c37::ConfigPtr& former = scales.config();
   const c37::ConfigPtr second = link.retold_config();
   if (!former || (second && *second == *former)) return;
-  const std::vector<std::size_t> places = scales.misread_before(*config, frame);
+  doubt_unconfirmed(scales.misread_before(*config, frame), "its configuration changed unannounced");
+}
+
+void Device::doubt_unconfirmed(const std::vector<std::size_t>& places, std::string_view why) {
   if (places.empty()) return;
+  const c37::ConfigPtr& former = scales.config();
   const DoubtedSpan span = scales.unconfirmed().value_or(DoubtedSpan());
   const bool has_routes = former == routed_config_ && !routes_.empty();
   for (const std::size_t place : places) {
@@ -208,10 +216,9 @@ void Device::doubt_former_config(const c37::Frame& frame) {
   router_.note_news();
   const std::string first = format_instant(span.from);
   const std::string last = format_instant(span.to);
-  misread =
-      fmt::format("its configuration changed unannounced, so its values from {} to {} may be wrong",
-                  first, last);
-  log_event(Level::error, "values_in_doubt", {{"device", label}, {"from", first}, {"to", last}});
+  misread = fmt::format("{}, so its values from {} to {} may be wrong", why, first, last);
+  log_event(Level::error, "values_in_doubt",
+            {{"device", label}, {"from", first}, {"to", last}, {"why", std::string(why)}});
 }
 
 Pace Device::take_pace() {
@@ -248,6 +255,23 @@ void Device::unlist() {
   link.close();
   missing.restart();
   leave_routes();
+}
+
+void Device::ask_last() {
+  judgements_at_parting_ = scales.judgements();
+  // The answer of a device that is announcing a change may be the configuration that is to come.
+  const bool may_ask = frames > 0 && link.is_rechecked() && !scales.is_announcing();
+  parting_ = may_ask && link.recheck_now() ? Parting::asked : Parting::unasked;
+}
+
+// A device that is not checked as it runs would have its whole connection in doubt, at each stop.
+void Device::part(bool for_good) {
+  link.close();
+  const bool is_judged_here =
+      settings.address ? link.is_rechecked() && (for_good || frames > 0) : for_good;
+  if (parting_ != Parting::no && !has_last_answer() && is_judged_here)
+    doubt_unconfirmed(scales.left_unconfirmed(), "it gave no last configuration");
+  parting_ = Parting::no;
 }
 
 void Device::change_sender(const std::string& host) {

@@ -36,6 +36,17 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   void change_settings(DeviceSettings changed);
   void unlist();
 
+  // Before it is let go, it is asked for its configuration once more. This may be repeated.
+  void ask_last();
+  bool awaits_last_answer() const { return parting_ == Parting::asked && !has_last_answer(); }
+  bool has_last_answer() const {
+    return parting_ != Parting::no && scales.judgements() > judgements_at_parting_;
+  }
+
+  // Lets go of it, and doubts the values that no answer has vouched for. Unless it is `for_good`,
+  // the next run is left to judge those of a device that sends unasked, and of an earlier run.
+  void part(bool for_good);
+
   // What that PMU would be under other settings.
   PmuFacts facts_with(DeviceSettings other, std::size_t place) {
     std::swap(settings, other);
@@ -57,14 +68,24 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   std::vector<MisreadSpan> misread_spans;  // Until they are collected.
 
  private:
+  enum class Parting {
+    no,
+    asked,
+    unasked,  // It takes no request, or is out of reach.
+  };
+
   SensorSpec spec_of(const c37::StreamConfig& told, std::size_t place) const;
   PmuFacts describe(std::size_t place) const;
   void doubt_config2(Instant until);
   void doubt_former_config(const c37::Frame& frame);
+  void doubt_unconfirmed(const std::vector<std::size_t>& places, std::string_view why);
   void find_routes();
   void leave_routes();
 
   Router& router_;
+  const bool is_paired_;
+  Parting parting_ = Parting::no;
+  std::uint64_t judgements_at_parting_ = 0;
   bool routed_ = false;           // Its routes are those of `config`.
   c37::ConfigPtr routed_config_;  // The last that they were of.
   Duration measuring_time_;

@@ -77,7 +77,7 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   if (const Result<> usable = check_spool(own.spool); !usable)
     log_event(Level::error, "spool_failed", {{"why", usable.error().message}});
   self->trace_ = std::make_unique<RunTrace>(cluster_file, self->former_->waiting_folders().back());
-  self->feed_ = TRY(Feed::open({}, {timing::measuring_time, queued_bytes_max}));
+  self->feed_ = TRY(Feed::open({}, {timing::measuring_time, queued_bytes_max, own.standby}));
   self->feed_->listen_to(own.devices, own.taps);
   self->hooks_.listens_since = steady_now();
   if (self->former_->left_no_spool()) {
@@ -220,6 +220,8 @@ Result<> DeviceGateway::connect() {
   unheard_ =
       std::make_unique<UnheardPublishers>(cluster_file_, settings_, former_->gateways(), *feed_);
   past_changes_ = std::make_unique<PastChanges>(cluster_file_, settings_.dataset, *feed_);
+  past_successions_ =
+      std::make_unique<PastSuccessions>(cluster_file_, settings_, former_->gateways(), *admin_);
   connected_ = steady_now();
   return {};
 }
@@ -279,6 +281,7 @@ Result<> DeviceGateway::step() {
                  feed_->visit([](Feed::State& state) { return state.bus.measured(); }));
   const std::size_t sensors = admission_->sensors();
   admission_->step();
+  if (ready_) past_successions_->step(*gateway_->catalog());
   const bool writing = sensors == admission_->sensors() &&
                        status.groups_writing + status.groups_standing_by == status.groups;
   // What needs a silent directory may take as long as the outage, and its frames are kept
@@ -383,6 +386,7 @@ Result<> DeviceGateway::close_gateway() {
   earlier_ = added(earlier_, status);
   unheard_.reset();
   past_changes_.reset();
+  past_successions_.reset();
   admission_.reset();
   explainer_ = nullptr;
   gateway_.reset();

@@ -11,6 +11,7 @@
 #include "devices/bus/unheard_publishers.h"
 #include "devices/device_report.h"
 #include "devices/former_runs.h"
+#include "devices/past_successions.h"
 #include "devices/waiting_files.h"
 
 namespace freezeframe::devices {
@@ -77,6 +78,7 @@ class DeviceGateway {
   std::unique_ptr<DoubtedValues> doubts_;
   std::unique_ptr<UnheardPublishers> unheard_;
   std::unique_ptr<PastChanges> past_changes_;
+  std::unique_ptr<PastSuccessions> past_successions_;
   Hooks hooks_;
   std::mutex metrics_mutex_;
   Metrics metrics_;  // Of the devices.

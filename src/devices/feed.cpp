@@ -14,7 +14,9 @@ constexpr std::size_t devices_per_wait = 512;
 Feed::Feed(std::unique_ptr<runtime::Poller> poller, Limits limits)
     : host_{std::move(poller)},
       state_(host_.clock, limits),
-      measuring_time_(limits.measuring_time) {}
+      measuring_time_(limits.measuring_time) {
+  host_.is_paired = limits.is_paired;
+}
 
 Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& settings,
                                          Limits limits) {
@@ -27,6 +29,7 @@ Result<std::unique_ptr<Feed>> Feed::open(const std::vector<DeviceSettings>& sett
 // No device leaves the list, so that each keeps its place in it.
 void Feed::listen_to(const std::vector<DeviceSettings>& devices,
                      const std::vector<TapSettings>& taps) {
+  await_last_configs(devices);
   Bus::Rings rings = Bus::open_rings(taps, taps_);
   if (!std::exchange(taps_, taps).empty()) read_through(clock().now() + timing::networks_apart_max);
   const std::lock_guard lock(mutex_);
@@ -42,7 +45,9 @@ void Feed::listen_to(const std::vector<DeviceSettings>& devices,
     }
   }
   for (const auto& [label, device] : former) {
-    if (device->listed) device->unlist();
+    if (!device->listed) continue;
+    device->part(true);
+    device->unlist();
   }
   state_.bus.listen_to(taps, rings);
   state_.router.note_news();
@@ -117,6 +122,40 @@ void Feed::listen() {
   }
 }
 
+// Only a later configuration vouches for a device's last frames. Recording goes on meanwhile.
+void Feed::await_last_configs(const std::vector<DeviceSettings>& staying) {
+  std::set<std::string> labels;
+  for (const DeviceSettings& each : staying) labels.insert(each.label());
+  std::vector<Device*> leaving;
+  visit([&](State& state) {
+    for (const auto& device : state.devices) {
+      if (!closed_ && device->listed && !labels.contains(device->label))
+        leaving.push_back(device.get());
+    }
+  });
+  const auto ask_and_wait = [&] {
+    const Uptime began = steady_now();
+    Uptime ask_at = began + timing::ask_again_after;  // A datagram may be lost.
+    visit([&](State&) { std::ranges::for_each(leaving, &Device::ask_last); });
+    const auto awaits_any = [&](State&) {
+      const bool asks = steady_now() >= ask_at;
+      if (asks) ask_at += timing::ask_again_after;
+      for (Device* device : leaving) {
+        if (asks && device->settings.udp && device->awaits_last_answer()) device->ask_last();
+      }
+      return std::ranges::any_of(leaving, &Device::awaits_last_answer);
+    };
+    while (visit(awaits_any) && steady_now() < began + timing::last_config_wait) {
+      std::this_thread::sleep_for(timing::poll_period);
+      read_through(clock().now());
+    }
+    return steady_now() - began;
+  };
+  if (ask_and_wait() <= timing::last_config_age_max) return;
+  visit([&](State&) { std::erase_if(leaving, std::not_fn(&Device::has_last_answer)); });
+  ask_and_wait();
+}
+
 // A little at a time, so that the gateway does not fall silent. It reads too, unless it is full.
 void Feed::read_through(Instant arrival) {
   const Uptime give_up_at = steady_now() + timing::catching_up_max;
@@ -134,6 +173,7 @@ bool Feed::is_closing() {
 }
 
 void Feed::close() {
+  await_last_configs({});
   visit([this](State&) { closing_ = true; });
   listen();  // This may only end a sweep that had begun.
   read_through(clock().now());
@@ -141,7 +181,7 @@ void Feed::close() {
   if (std::exchange(closed_, true)) return;
   state_.router.begin(nullptr, {});
   for (const auto& device : state_.devices) {
-    device->link.close();
+    device->part(false);
     device->missing.settle();
   }
   state_.bus.close();

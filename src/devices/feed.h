@@ -14,6 +14,7 @@ class Feed : public gateway::ClockedSource {
   struct Limits {
     Duration measuring_time{};
     std::size_t queued_bytes_max = 0;
+    bool is_paired = false;  // Another gateway hears the same devices.
   };
 
   // What other threads may see and change, through `visit`.
@@ -76,6 +77,7 @@ class Feed : public gateway::ClockedSource {
   Feed(std::unique_ptr<runtime::Poller> poller, Limits limits);
 
   Instant offered_through() const;
+  void await_last_configs(const std::vector<DeviceSettings>& staying);
   void read_through(Instant arrival);
   bool sweep(const Intake* intake);
   void plan();

@@ -26,6 +26,7 @@ struct LinkHost {
   Instant undated_from = end_of_time;  // A link of this sweep keeps frames that came after this.
   Uptime sweep_began;                  // Of the one that is under way.
   Uptime hurried_at = long_ago;
+  bool is_paired = false;       // Another gateway hears the same devices.
   std::vector<Link*> readable;  // A link adds itself, and its `read` is then to be called.
 
   // Links that are not watched meanwhile, with when each is to be `wake`d.
@@ -87,6 +88,14 @@ class Link {
   }
   bool rested() const { return resting_; }
   void wake();
+
+  // Whether it is asked for its configuration as it runs, and is not known to ignore that.
+  bool is_rechecked() const {
+    return settings_.address && settings_.asks_every > 0s && decoder_->can_be_checked();
+  }
+
+  // Asks for its configuration now. False if no answer is to be expected.
+  bool recheck_now();
 
   // Lets go of the device. It must then get no `tick`, until it is opened again.
   void close();

@@ -22,6 +22,30 @@ bool may_be_read_otherwise(c37::Pmu former, const c37::Pmu& next) {
   return former != next || changes > 1;
 }
 
+// Whether a channel that both lists have is read otherwise by one of them.
+template <class Channel, class Factors>
+bool rescales_any(const std::vector<Channel>& former, const std::vector<Channel>& next,
+                  Factors factors) {
+  return std::ranges::any_of(former, [&](const Channel& channel) {
+    const auto is_it = [&](const Channel& other) { return other.name == channel.name; };
+    const auto is_alike = [&](const Channel& other) {
+      return is_it(other) && factors(other) == factors(channel);
+    };
+    return std::ranges::any_of(next, is_it) && std::ranges::none_of(next, is_alike);
+  });
+}
+
+// A PMU's new size shows where one change was, but another may have come before that.
+bool may_have_changed_before_resizing(const c37::Pmu& former, const c37::Pmu& next) {
+  const auto of_phasor = [](const auto& each) { return std::pair(each.scale, each.angle_offset); };
+  const auto of_analog = [](const auto& each) { return std::pair(each.scale, each.offset); };
+  return next.change_count - former.change_count > 1 ||
+         (former.float_phasors == next.float_phasors &&
+          rescales_any(former.phasors, next.phasors, of_phasor)) ||
+         (former.float_analogs == next.float_analogs &&
+          rescales_any(former.analogs, next.analogs, of_analog));
+}
+
 }  // namespace
 
 void ScaleWatch::resume(c37::ConfigPtr config, DoubtedSpan unconfirmed) {
@@ -41,6 +65,7 @@ void ScaleWatch::confirm(const c37::ConfigPtr& config, Instant at) {
   next_confirmed_at_ = at;
   if (config != config_ && (!config_ || *config != *config_)) return;
   confirmed_at_ = at;
+  ++judgements_;
   earlier_delay_ = std::exchange(greatest_delay_, Duration());
 }
 
@@ -49,6 +74,7 @@ void ScaleWatch::follow(const c37::ConfigPtr& config, const c37::Frame& frame, I
   if (config != config_) [[unlikely]] {
     start(config);
     confirmed_at_ = next_confirmed_at_;
+    ++judgements_;
   }
   version_ = frame.version;
   last_arrival_ = arrival;
@@ -78,6 +104,15 @@ std::optional<DoubtedSpan> ScaleWatch::unconfirmed() const {
                      last_arrival_ + std::clamp(-last_delay_, Duration(), lead_max)};
 }
 
+// A PMU that is announcing a change has not made it yet.
+std::vector<std::size_t> ScaleWatch::left_unconfirmed() const {
+  std::vector<std::size_t> places;
+  for (std::size_t place = 0; unconfirmed() && place < bits_.size(); ++place) {
+    if (!announces(bits_[place])) places.push_back(place);
+  }
+  return places;
+}
+
 std::vector<std::size_t> ScaleWatch::misread_before(const c37::StreamConfig& next,
                                                     const c37::Frame& frame) const {
   if (!unconfirmed() || retells(*config_, next)) return {};
@@ -86,17 +121,18 @@ std::vector<std::size_t> ScaleWatch::misread_before(const c37::StreamConfig& nex
   std::vector<std::size_t> places;
   for (std::size_t place = 0; place < config_->pmus.size(); ++place) {
     const c37::Pmu& former = config_->pmus[place];
-    const auto is_it = [&](const c37::Pmu& pmu) {
-      return pmu.id == former.id && pmu.station == former.station &&
-             pmu.data_size() == former.data_size();
-    };
     const auto is_unchanged = [&](const c37::Pmu& pmu) {
       return config_->time_base == next.time_base && !may_be_read_otherwise(former, pmu);
     };
+    // If the PMU is no longer sent, nothing vouches for its last values.
+    const auto vouches = [&](const c37::Pmu& pmu) {
+      if (pmu.id != former.id || pmu.station != former.station) return false;
+      return pmu.data_size() == former.data_size() ? is_unchanged(pmu)
+                                                   : !may_have_changed_before_resizing(former, pmu);
+    };
     const bool has_changed = is_by_place
                                  ? place >= next.pmus.size() || !is_unchanged(next.pmus[place])
-                                 : std::ranges::any_of(next.pmus, is_it) &&
-                                       std::ranges::none_of(next.pmus, is_unchanged);
+                                 : std::ranges::none_of(next.pmus, vouches);
     // In version 1, a bit that has been up from the start may tell of the change before.
     const Bit& bit = bits_[place];
     const bool was_announced = announces(bit) && (version_ > 1 || bit.seen_down);

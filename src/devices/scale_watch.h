@@ -3,7 +3,8 @@
 // A data frame does not say which configuration it was sent under, so a PMU's scales are vouched
 // for only between two equal configurations. If the next differs, the frames since the last are in
 // doubt, unless they show where the change was: by the PMU's STAT bit 10, or by its size. A silence
-// or a new connection does not show that, since the change may have come before it.
+// or a new connection does not show that, since the change may have come before it. Nor does
+// its size, if a channel that it keeps has another scale.
 #pragma once
 
 #include "client/doubt_tag.h"
@@ -32,6 +33,12 @@ class ScaleWatch {
   // The span of the frames that were read by it since it last came, if there are any.
   std::optional<DoubtedSpan> unconfirmed() const;
 
+  // How often a configuration has vouched for the frames before it, or has put them in doubt.
+  std::uint64_t judgements() const { return judgements_; }
+
+  // No configuration will follow. Gives the places of the PMUs whose last values are unconfirmed.
+  std::vector<std::size_t> left_unconfirmed() const;
+
   // Call it before following the first frame that is read by `next`. Gives the places in `config`
   // of the PMUs whose unconfirmed values may be wrong.
   std::vector<std::size_t> misread_before(const c37::StreamConfig& next,
@@ -55,6 +62,7 @@ class ScaleWatch {
   std::uint8_t version_ = 0;
   bool is_announcing_ = false;
 
+  std::uint64_t judgements_ = 0;
   Instant confirmed_at_ = end_of_time;
   Instant next_confirmed_at_ = end_of_time;  // Of a configuration that no frame has followed yet.
   Instant last_arrival_ = beginning_of_time;

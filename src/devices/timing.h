@@ -94,6 +94,13 @@ constexpr Duration networks_apart_max = 20ms;
 // Many times what the fullest rings take to read.
 constexpr Duration catching_up_max = 10s;
 
+// A device that is let go has this long to give its configuration once more. A CFG-3 may be slow.
+constexpr Duration last_config_wait = 2s;
+
+// Frames go on coming after that answer. If the wait for other devices was longer than this, the
+// device is asked again.
+constexpr Duration last_config_age_max = 100ms;
+
 // After a pause every socket is full, and a gateway that read them in one turn would seem silent.
 constexpr Duration reading_time_max = poll_period;
 
@@ -139,6 +146,12 @@ constexpr Duration count_drops_every = 1s;
 // --- loss_log.cpp
 
 constexpr Duration log_losses_every = 5s;
+
+// --- past_successions.cpp
+
+// The wait between looks grows, while a sensor's records cannot be read yet.
+constexpr Duration look_for_successors_min = 500ms;
+constexpr Duration look_for_successors_max = 1min;
 
 // --- publish/client_session.cpp
 

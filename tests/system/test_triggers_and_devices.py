@@ -7,10 +7,11 @@ from gateways import MakeDevice, listing, sensors
 from harness import Cluster, eventually
 from nodes import dead
 from pmu import Device, Layout, frame
+from python_package import freezeframe as ff
 from scripted_pmu import Pmu, Scripted, config, data
 from site_gateway import Gateway
 from test_retired_devices import await_records
-from triggering import add, await_firings, listed, pulse
+from triggering import add, await_firings, await_warning, listed, pulse
 from usage import group_of, nanos, record, write
 
 
@@ -156,3 +157,61 @@ def test_a_gateway_records_a_succession_only_where_it_can_tell(
                 eventually(lambda: len(kinship()) == len(tags) and kinship()[0] == tags[0])
             gateway.stop()
     assert kinship()[1:] in (tags[1:], [{**tags[1], "beside_sensors": "0"}])
+
+
+def record_each(cluster: Cluster, device: Scripted, names: list[bytes], *configs: str) -> None:
+    """A run of the gateway for each configuration. Each has a new sensor."""
+    for each in configs:
+        names[:] = each.encode().split()
+        before = set(sensors(cluster))
+        gateway = Gateway(cluster, listing(device))
+        for name in eventually(lambda: set(sensors(cluster)) - before):
+            await_records(cluster, name)
+        gateway.stop()
+
+
+def untag(cluster: Cluster, name: str) -> None:
+    """Leaves a successor as a gateway of 0.8.0 makes it."""
+    sensor = sensors(cluster)[name]
+    del sensor["tags"]["follows_sensor"]
+    with ff.connect(cluster.file).writer() as writer:
+        writer.declare(name, {each["name"]: each["type"] for each in sensor["channels"]},
+                       units={each["name"]: each["unit"] for each in sensor["channels"]},
+                       tags=sensor["tags"])
+    assert "follows_sensor" not in sensors(cluster)[name]["tags"]
+
+
+def test_a_gateway_tags_the_successors_that_an_earlier_release_made(trio: Cluster) -> None:
+    names: list[bytes] = []
+    with sending(names) as device:
+        record_each(trio, device, names, "V1", "V2", "V3")
+        untag(trio, "North~2")
+        untag(trio, "North~3")
+        add(trio, "frequency > 50.5", "0s", "0s", "--sensors", "North")
+        await_warning(trio, "'North' has ended, and it does not follow 'North~")
+        device.report = lambda number, _: frame(
+            0, struct.pack(">HHhhh", 0, 1, 0, 1000 * (number % 50 == 0), 0), number)
+        Gateway(trio, listing(device))
+        eventually(lambda: "North~3" in fired(trio))
+    assert [each["tags"].get("follows_sensor") for each in sensors(trio).values()] == [
+        None, "0", "1"]
+    await_warning(trio, "it has followed 'North~3' only since")
+
+
+@pytest.mark.parametrize("where, sensor, word", [
+    ("frequency > 1", "North", "its id"), ('v > of("North", frequency)', "meter", "none")])
+def test_status_names_a_trigger_whose_successor_nobody_can_tell(trio: Cluster, where: str,
+                                                                sensor: str, word: str) -> None:
+    names: list[bytes] = []
+    write(trio, record("meter", 0))
+    with sending(names) as device:
+        record_each(trio, device, names, "V1 V2")
+        add(trio, where, "0s", "0s", "--sensors", sensor)
+        names[:] = [b"V2"]
+        gateway = Gateway(trio, listing(device))
+        await_warning(trio, "'North' has ended, and it does not follow 'North~2'")
+        assert "follows_sensor" not in sensors(trio)["North~2"]["tags"]
+        word = str(sensors(trio)["North"]["id"]) if word == "its id" else word
+        gateway.reload(f'devices = [{{ address = "{device.address}", '
+                       f'tags = {{ follows_sensor = "{word}" }} }}]')
+        eventually(lambda: "does not follow" not in trio("status").stdout)

@@ -4,10 +4,13 @@ import time
 from typing import Any
 
 import pytest
-from gateways import sensors
-from harness import Cluster, eventually
-from scripted_pmu import PERIOD_NS, Pmu, Scripted, config, data, magnitude
+from gateways import sensors, wait_for_frames
+from harness import Cluster, eventually, private_host
+from known_bugs import known_bug
+from pmu import Device
+from scripted_pmu import PERIOD_NS, Pmu, Scripted, config, data, magnitude, sending_unasked
 from site_gateway import Gateway, final_records
+from test_config3 import KILOVOLTS_132, Scaled
 from usage import nanos
 
 VOLTS = 240
@@ -87,6 +90,100 @@ def test_a_break_before_the_next_answer_does_not_hide_the_change(trio: Cluster, 
             gateway.stop() if event == "stop" else gateway.kill()
             Gateway(trio, entry(device, "1h"))
         assert_only_doubted_values_are_wrong(trio, VOLTS)
+
+
+def let_go(gateway: Gateway, how: str) -> None:
+    if how == "stop":
+        gateway.stop()
+    else:
+        assert gateway.reload(f'devices = [{{ listen = "{private_host()}:4713" }}]') == "reloaded"
+
+
+def unmarked_values(cluster: Cluster, channel: str = "VA.mag") -> set[int]:
+    tag = sensors(cluster)["North"]["tags"].get("in_doubt", "")
+    spans = [[0 if end == ".." else nanos(end) for end in each.split("/")]
+             for each in tag.split(",") if each]
+    return {round(each["values"][channel])
+            for each in final_records(cluster, "--with-late", "--sensors", "North")
+            if not any(first <= nanos(each["stamp"]) <= last for first, last in spans)}
+
+
+@pytest.mark.parametrize("how", ["stop", "reload"])
+@pytest.mark.parametrize("then", ["answers", "ignores requests", "is down"])
+def test_a_change_just_before_a_device_is_let_go_is_marked(trio: Cluster, how: str,
+                                                           then: str) -> None:
+    with Silent() as device:
+        gateway = Gateway(trio, entry(device, "1h"))
+        device.pass_some()
+        device.scale = 4
+        device.pass_some()
+        if then == "ignores requests":
+            device.describe = bytes
+        elif then == "is down":
+            device.close()
+            eventually(lambda: "device_lost" in gateway.log())
+        let_go(gateway, how)
+        doubted(trio)
+    assert VOLTS // 2 in map(magnitude, final_records(trio, "--with-late"))
+    assert unmarked_values(trio) <= {VOLTS}
+
+
+@pytest.mark.parametrize("how", ["stop", "reload"])
+def test_a_device_that_answers_as_before_is_let_go_with_no_doubt(trio: Cluster, how: str) -> None:
+    with Silent() as device:
+        gateway = Gateway(trio, entry(device, "1h"))
+        device.pass_some()
+        asked = device.requests
+        let_go(gateway, how)
+        assert device.requests > asked
+    if how == "reload":
+        gateway.stop()
+    assert "in_doubt" not in sensors(trio)["North"]["tags"]
+
+
+def test_a_removed_device_that_sends_unasked_has_its_last_values_marked(trio: Cluster) -> None:
+    scales = [2]
+
+    def frames(number: int) -> list[bytes]:
+        told = [config(Pmu(volts_per_bit=2))] if scales == [2] and number % 10 == 0 else []
+        return [*told, data(number, (0, VOLTS // scales[-1]))]
+
+    with sending_unasked(frames) as listed:
+        gateway = Gateway(trio, f"devices = [{listed}]")
+        eventually(lambda: sensors(trio) and final_records(trio, "--with-late"))
+        scales.append(4)
+        eventually(lambda: VOLTS // 2 in unmarked_values(trio))
+        let_go(gateway, "reload")
+        doubted(trio)
+    assert unmarked_values(trio) <= {VOLTS}
+
+
+def standby(device: Device) -> str:
+    return f'slot = "pair"\nstandby = true\ndevices = ["{device.address}"]'
+
+
+def test_a_new_standby_marks_what_its_partner_may_yet_misread(trio: Cluster) -> None:
+    device = Scaled(scale=1, station="North")
+    writer = Gateway(trio, standby(device), "first")
+    wait_for_frames(device)
+    device.scale = 2000
+    Gateway(trio, standby(device), "second", wait=False)
+    eventually(lambda: "in_doubt" in sensors(trio)["North"]["tags"])
+    wait_for_frames(device)
+    writer.kill()
+    device.close()
+    assert unmarked_values(trio, "V1.mag") <= {KILOVOLTS_132}
+
+
+@known_bug("a killed gateway's last values stay unmarked unless it runs again", "unmarked_values")
+def test_a_change_just_before_a_kill_is_marked_by_a_gateway_with_a_new_spool(trio: Cluster) -> None:
+    with Silent() as device:
+        gateway = Gateway(trio, 'slot = "site"\n' + entry(device, "1h"), "first")
+        device.scale = 4
+        eventually(lambda: VOLTS // 2 in map(magnitude, final_records(trio, "--with-late")))
+        gateway.kill()
+        Gateway(trio, 'slot = "site"\n' + entry(device, "1h"), "second").stop()
+    assert unmarked_values(trio) <= {VOLTS}
 
 
 def test_a_device_that_hangs_up_when_asked_is_asked_ever_less_often(trio: Cluster) -> None:

@@ -122,6 +122,7 @@ class StreamDecoder {
   // Whether it is wanted only for that check; and the end of all checks, if the device ignores it.
   bool is_checking() const { return checking_; }
   void stop_checking();
+  bool can_be_checked() const { return can_be_checked_; }
 
   // Whether the device is known to have scales that only a CFG-3 gives.
   bool needs_config3() const { return needs_config3_; }

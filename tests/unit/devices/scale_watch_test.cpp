@@ -99,6 +99,33 @@ TEST_F(Scales, AnotherPmusSizeShowsNothingOfAChangeOfScale) {
   EXPECT_THAT(misread(), ElementsAre(1));
 }
 
+TEST_F(Scales, ItsOwnSizeDoesNotShowWhereAKeptChannelGotAnotherScale) {
+  read(100, 105);
+  next.pmus[0].phasors.push_back({.name = "VB", .scale = 10});
+  next.pmus[0].change_count = 1;
+  EXPECT_THAT(misread(), IsEmpty());
+  next.pmus[0].change_count = 2;
+  EXPECT_THAT(misread(), ElementsAre(0));
+  next.pmus[0].change_count = 0;
+  next.pmus[0].phasors[0].scale = 10;
+  EXPECT_THAT(misread(), ElementsAre(0));
+}
+
+TEST_F(Scales, NothingVouchesForAPmuThatIsNoLongerSent) {
+  read(100, 105);
+  next.pmus.erase(next.pmus.begin());
+  EXPECT_THAT(misread(), ElementsAre(0));
+}
+
+TEST_F(Scales, TheLastFramesAreUnconfirmedUnlessTheirPmuIsAnnouncing) {
+  EXPECT_THAT(watch.left_unconfirmed(), IsEmpty());
+  read(100, 105);
+  EXPECT_THAT(watch.left_unconfirmed(), ElementsAre(0, 1));
+  north_is_up = true;
+  read(106, 107);
+  EXPECT_THAT(watch.left_unconfirmed(), ElementsAre(1));
+}
+
 TEST_F(Scales, PmusThatSwapPlacesAreBothInDoubt) {
   read(100, 105);
   std::swap(next.pmus[0], next.pmus[1]);
