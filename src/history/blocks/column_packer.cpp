@@ -22,16 +22,25 @@ class LanePacker {
   LanePacker(Work& work, std::size_t first_lane) : work_(work), first_lane_(first_lane) {}
 
   void pack(std::span<const Strided> columns) {
-    read_values(columns, std::span(work_.rows).first(work_.count));
-    const Lanes varying = survey();
-    if (!is_any_set(lanes_of(work_.off_line))) return;
-    predict(varying);
+    Spread spread = read_values(columns);
+    set_row(work_.first, spread.first);
+    set_row(work_.step, spread.step);
+    set_row(work_.off_line, spread.off_line);
+    set_row(work_.least, spread.least);
+    set_row(work_.shift, spread.shift);
+    if (!is_any_set(spread.off_line)) return;
+    if (is_any_set(spread.varying >> 62 & where_negative(-spread.shift))) spread = leveled(spread);
+    const bool are_levels = choose_predictors(spread);
     Lanes too_wide{};
     for (std::size_t first = 0; first < work_.count; first += frame_size)
       too_wide |= where_negative(packed_width_max / 2 - lanes_of(work_.widths[first / frame_size]));
     const bool in_pairs = !is_any_set(too_wide);
     std::fill_n(&work_.in_pairs[first_lane_], lanes, in_pairs);
-    in_pairs ? make_words<2>() : make_words<1>();
+    const auto make = [&](auto residual_of) {
+      in_pairs ? make_words<2>(residual_of) : make_words<1>(residual_of);
+    };
+    if (!are_levels) return make([](const Lanes& residual) { return residual; });
+    make([&](const Lanes& value) { return (value - spread.least) >> spread.shift; });
   }
 
  private:
@@ -39,6 +48,13 @@ class LanePacker {
   using SignedLanes = LanesOf<std::int64_t, lanes>;
   using DoubleLanes = LanesOf<double, lanes>;
   using NarrowLanes = LanesOf<std::uint32_t, lanes>;
+
+  struct Spread {
+    Lanes first, step, off_line;  // As in `Work`.
+    Lanes least;
+    Lanes varying;  // The bits in which any value differs from the first.
+    Lanes shift;    // So many low bits do not.
+  };
 
   Lanes lanes_of(const PackerRow& row) const {
     Lanes values;
@@ -72,7 +88,16 @@ class LanePacker {
     return widths & ~where_negative(widths);
   }
 
-  void read_values(std::span<const Strided> columns, std::span<PackerRow> rows) {
+  // A frame's width, from the bits that are set in any of its residuals.
+  static Lanes frame_widths(const Lanes& all) {
+    const Lanes widths = bit_widths(all);
+    return either(where_negative(packed_width_max - widths), Lanes{} + 64, widths);
+  }
+
+  std::size_t frames() const { return (work_.count + frame_size - 1) / frame_size; }
+
+  Spread read_values(std::span<const Strided> columns) {
+    PackerRow* const rows = work_.rows.data();
     const Strided head = columns.front();
     bool side_by_side = true;
     for (std::size_t lane = 0; lane < columns.size(); ++lane) {
@@ -80,143 +105,184 @@ class LanePacker {
       side_by_side &= size == 4 && stride == head.stride && first == head.first + 4 * lane;
     }
     if (side_by_side) {
-      Lanes used{};
+      NarrowLanes used{};
       for (std::size_t lane = 0; lane < lanes; ++lane) used[lane] = lane;
-      used = where_negative(used - columns.size());
-      const std::size_t count = rows.size();
-#pragma GCC unroll 4
-      for (std::size_t i = 0; i < count; ++i) {
+      used = -((used - static_cast<std::uint32_t>(columns.size())) >> 31);
+      return survey([&](std::size_t i) {
         NarrowLanes narrow;
         std::memcpy(&narrow, head.first + i * head.stride, sizeof narrow);
-        set_row(rows[i], used & __builtin_convertvector(narrow, Lanes));
-      }
-      return;
+        const Lanes values = widened(narrow & used, std::make_index_sequence<lanes>());
+        set_row(rows[i], values);
+        return values;
+      });
     }
-    for (PackerRow& row : rows) set_row(row, Lanes{});
+    const std::size_t count = work_.count;
+    for (std::size_t i = 0; i < count; ++i) set_row(rows[i], Lanes{});
     for (std::size_t lane = 0; lane < columns.size(); ++lane) {
       const Strided column = columns[lane];
       with_width(column.size, [&]<class Bits>(Bits) {
-        for (std::size_t i = 0; i < rows.size(); ++i)
+        for (std::size_t i = 0; i < count; ++i)
           rows[i][first_lane_ + lane] = load<Bits>(column.first + i * column.stride);
       });
     }
+    return survey([&](std::size_t i) { return lanes_of(rows[i]); });
   }
 
-  // Returns the bits in which any value differs from the first.
-  Lanes survey() {
-    const PackerRow* const rows = work_.rows.data();
+  // The compiler makes one instruction of this, and four of `__builtin_convertvector`.
+  template <std::size_t... lane>
+  static Lanes widened(const NarrowLanes& narrow, std::index_sequence<lane...> /*lanes*/) {
+    return Lanes{narrow[lane]...};
+  }
+
+  // The one pass that all columns need. In place of widths, it notes each frame's greatest value,
+  // and the bits that are set in any of its changes.
+  template <class Value>
+  Spread survey(Value value_at) {
+    PackerRow* const of_levels = work_.widths.data();
+    PackerRow* const of_changes = of_levels + frames();
     const std::size_t count = work_.count;
-    const Lanes first = lanes_of(rows[0]);
-    const Lanes step = lanes_of(rows[count > 1 ? 1 : 0]) - first;
-    Lanes on_line = first;
-    Lanes least = first;
-    Lanes varying{};
-    Lanes off_line{};
-#pragma GCC unroll 4
-    for (std::size_t i = 1; i < count; ++i) {
-      const Lanes value = lanes_of(rows[i]);
-      least = value < least ? value : least;
-      varying |= value ^ first;
-      off_line |= value ^ (on_line += step);
+    const Lanes first = value_at(0);
+    const Lanes step = value_at(count > 1 ? 1 : 0) - first;
+    Spread spread{first, step, {}, first, {}, {}};
+    Lanes value = first;
+    for (std::size_t start = 0; start < count; start += frame_size) {
+      Lanes greatest = value;
+      Lanes changes{};
+      const auto step_past = [&](std::size_t i) {
+        greatest = value > greatest ? value : greatest;
+        const Lanes next = value_at(i + 1);
+        const Lanes least = spread.least;
+        spread.least = next < least ? next : least;
+        spread.varying |= next ^ first;
+        changes |= zigzag(next - value);
+        spread.off_line |= (next - value) ^ step;
+        value = next;
+      };
+      if (start + frame_size < count) {
+#pragma GCC unroll 16
+        for (std::size_t i = 0; i < frame_size; ++i) step_past(start + i);
+      } else {
+        for (std::size_t i = start; i + 1 < count; ++i) step_past(i);
+        greatest = value > greatest ? value : greatest;
+      }
+      set_row(of_levels[start / frame_size], greatest);
+      set_row(of_changes[start / frame_size], changes);
     }
-    set_row(work_.first, first);
-    set_row(work_.step, step);
-    set_row(work_.off_line, off_line);
-    set_row(work_.least, least);
-    return varying;
+    // Doubles that were once floats, and stamps on a grid, all end in the same bits.
+    spread.shift = bit_widths((spread.varying & -spread.varying) >> 1);
+    return spread;
   }
 
-  // For `count` residuals. It also notes the width of each frame.
-  template <class Residual>
-  Lanes bits_needed(std::size_t count, PackerRow* widths, Residual residual) {
+  // The changes of values that lie so far apart could wrap round, where those of their levels do
+  // not. So this puts the levels in their place, and surveys those.
+  Spread leveled(const Spread& values) {
+    PackerRow* const rows = work_.rows.data();
+    for (std::size_t i = 0; i < work_.count; ++i)
+      set_row(rows[i], (lanes_of(rows[i]) - values.least) >> values.shift);
+    Spread levels = survey([&](std::size_t i) { return lanes_of(rows[i]); });
+    levels.varying = values.varying >> values.shift;
+    return levels;
+  }
+
+  // For `count` residuals. `all_of(frame)` gives the bits that are set in any of a frame's.
+  template <class All>
+  Lanes bits_needed(std::size_t count, PackerRow* widths, All all_of) {
     Lanes bits{};
-    for (std::size_t first = 0; first < count; first += frame_size) {
-      const std::size_t size = std::min(frame_size, count - first);
-      Lanes all{};
-      if (size == frame_size) {
-#pragma GCC unroll 16
-        for (std::size_t i = 0; i < frame_size; ++i) all |= residual(first + i);
-      } else {
-        for (std::size_t i = 0; i < size; ++i) all |= residual(first + i);
-      }
-      Lanes width = bit_widths(all);
-      width = either(where_negative(packed_width_max - width), Lanes{} + 64, width);
-      set_row(*widths++, width);
+    for (std::size_t frame = 0; frame < frames(); ++frame) {
+      const std::size_t size = std::min(frame_size, count - std::min(count, frame * frame_size));
+      const Lanes width = frame_widths(all_of(frame, size));
+      set_row(widths[frame], width);
       bits += width * size;
     }
     return bits;
   }
 
-  // Turns the values into the residuals of each lane's best predictor, with zeros after them.
-  void predict(const Lanes& varying) {
+  // Returns whether every lane is best stored as levels. The rows then stay values, with the least
+  // after them. Otherwise they become each lane's residuals, with zeros after them.
+  bool choose_predictors(const Spread& spread) {
     PackerRow* const rows = work_.rows.data();
     PackerRow* const widths = work_.widths.data();
+    PackerRow* const change_widths = widths + frames();
+    PackerRow* const bend_widths = change_widths + frames();
     const std::size_t count = work_.count;
-    const std::size_t frames = (count + frame_size - 1) / frame_size;
-    const auto level = [&](std::size_t i) { return lanes_of(rows[i]); };
-    const auto change = [&](std::size_t i) { return level(i + 1) - level(i); };
+    const Lanes least = spread.least;
+    const Lanes shift = spread.shift;
+    const auto level_of = [&](const Lanes& value) { return (value - least) >> shift; };
+    const auto value = [&](std::size_t i) { return lanes_of(rows[i]); };
+    const auto change = [&](std::size_t i) { return value(i + 1) - value(i); };
     const auto bend = [&](std::size_t i) { return change(i + 1) - change(i); };
 
-    // Doubles that were once floats, and stamps on a grid, all end in the same bits.
-    const Lanes shift = bit_widths((varying & -varying) >> 1);
-    const Lanes least = lanes_of(work_.least);
-    const Lanes of_levels = bits_needed(count, widths, [&](std::size_t i) {
-      set_row(rows[i], (lanes_of(rows[i]) - least) >> shift);
-      return level(i);
+    const Lanes of_levels = bits_needed(count, widths, [&](std::size_t frame, std::size_t) {
+      return level_of(lanes_of(widths[frame]));
     });
-    const Lanes of_changes =
-        bits_needed(count - 1, widths + frames, [&](std::size_t i) { return zigzag(change(i)); });
+    const Lanes of_changes = bits_needed(count - 1, change_widths, [&](std::size_t frame, auto) {
+      return lanes_of(change_widths[frame]) >> shift;
+    });
     // Differences make noise wider, and second differences wider still.
     const Lanes smooth = ~where_negative(of_levels - of_changes) & where_negative(-of_levels);
     Lanes of_bends = of_changes;
     if (is_any_set(smooth)) {
-      const auto residual = [&](std::size_t i) { return zigzag(bend(i)); };
-      of_bends = either(smooth, bits_needed(count - 2, widths + 2 * frames, residual), of_changes);
+      const auto all_of = [&](std::size_t frame, std::size_t size) {
+        Lanes all{};
+#pragma GCC unroll 4
+        for (std::size_t i = 0; i < size; ++i) all |= zigzag(bend(frame * frame_size + i));
+        return all >> shift;
+      };
+      of_bends = either(smooth, bits_needed(count - 2, bend_widths, all_of), of_changes);
     }
-    const Lanes of_leader = 4 + bit_widths(varying >> shift);
+    const Lanes of_leader = 4 + bit_widths(spread.varying >> shift);
     const Lanes changes_win = where_negative(of_leader + of_changes - of_levels);
     const Lanes bends_win = where_negative(2 * of_leader + of_bends -
                                            either(changes_win, of_leader + of_changes, of_levels));
     const Lanes differs = changes_win | bends_win;
-    set_row(work_.shift, shift);
     set_row(work_.leaders, -differs - bends_win);
-    set_row(work_.leading_levels[0], level(0));
-    set_row(work_.leading_levels[1], level(1));
-#pragma GCC unroll 16
-    for (std::size_t i = 0; i < frame_size; ++i) set_row(rows[count + i], Lanes{});
-    if (!is_any_set(differs)) return;
+    set_row(rows[count], least);
+    if (!is_any_set(differs)) return true;
 
+    set_row(work_.leading_levels[0], level_of(value(0)));
+    set_row(work_.leading_levels[1], level_of(value(1)));
 #pragma GCC unroll 4
-    for (std::size_t i = 0; i < count; ++i)
-      set_row(rows[i], either(differs, zigzag(either(bends_win, bend(i), change(i))), level(i)));
-    set_row(rows[count - 2], level(count - 2) & ~bends_win);
-    set_row(rows[count - 1], level(count - 1) & ~differs);
-    for (std::size_t i = 0; i < frames; ++i) {
-      const Lanes width =
-          either(bends_win, lanes_of(widths[2 * frames + i]), lanes_of(widths[frames + i]));
+    for (std::size_t i = 0; i < count; ++i) {
+      const Lanes predicted = zigzag(either(bends_win, bend(i), change(i)));
+      set_row(rows[i], either(differs, predicted, value(i) - least) >> shift);
+    }
+    set_row(rows[count - 2], value(count - 2) & ~bends_win);
+    set_row(rows[count - 1], value(count - 1) & ~differs);
+    set_row(rows[count], Lanes{});
+    for (std::size_t i = 0; i < frames(); ++i) {
+      const Lanes width = either(bends_win, lanes_of(bend_widths[i]), lanes_of(change_widths[i]));
       set_row(widths[i], either(differs, width, lanes_of(widths[i])));
     }
+    return false;
   }
 
   // A word has `joined` residuals, moved to their place in their first byte, above the last bits of
   // those before them. The words of each frame take the place of its first rows.
-  template <std::size_t joined>
-  void make_words() {
+  template <std::size_t joined, class Residual>
+  void make_words(Residual residual_of) {
     PackerRow* frame = work_.rows.data();
-    for (std::size_t first = 0; first < work_.count; first += frame_size, frame += frame_size) {
-      const Lanes width = lanes_of(work_.widths[first / frame_size]);
+    const PackerRow* widths = work_.widths.data();
+    const std::size_t count = work_.count;
+    for (std::size_t first = 0; first < count; first += frame_size, frame += frame_size) {
+      const Lanes width = lanes_of(*widths++);
       const Lanes is_packed = where_negative(width - 64);
       Lanes pending{};
       Lanes filled{};
-#pragma GCC unroll 16
-      for (std::size_t i = 0; i < frame_size / joined; ++i) {
-        Lanes word = lanes_of(frame[joined * i]);
-        if constexpr (joined == 2) word |= lanes_of(frame[2 * i + 1]) << width;
+      const auto make_word = [&](std::size_t i) {
+        Lanes word = residual_of(lanes_of(frame[joined * i]));
+        if constexpr (joined == 2) word |= residual_of(lanes_of(frame[2 * i + 1])) << width;
         word = pending | word << filled;
         set_row(frame[i], word);
         filled += joined * width;
-        pending = word >> (filled & 56) & is_packed;
+        pending = word >> (filled & 56);
+        if constexpr (joined == 1) pending &= is_packed;
         filled &= 7;
+      };
+      if (first + frame_size <= count) {
+#pragma GCC unroll 16
+        for (std::size_t i = 0; i < frame_size / joined; ++i) make_word(i);
+      } else {
+        for (std::size_t i = 0; first + joined * i < count; ++i) make_word(i);
       }
     }
   }
@@ -233,20 +299,28 @@ VECTORISED void pack_lanes(std::span<const Strided> columns, std::size_t lanes, 
   });
 }
 
-// It may write a whole frame and a word past their end.
+// It may write a word past their end.
 template <std::size_t joined>
 std::uint8_t* put_frames(std::uint8_t* to, const Work& work, std::size_t lane, std::size_t count) {
+  constexpr std::size_t half = frame_size / joined / 2;  // So many words take `width` whole bytes.
   const PackerRow* frame = work.rows.data();
   const PackerRow* widths = work.widths.data();
-  for (std::size_t first = 0; first < count; first += frame_size, frame += frame_size) {
+  for (; count >= frame_size; count -= frame_size, frame += frame_size) {
     const std::size_t width = (*widths++)[lane];
     *to++ = width;
-#pragma GCC unroll 16
-    for (std::size_t i = 0; i < frame_size / joined; ++i)
-      store(to + i * joined * width / 8, frame[i][lane]);
-    to += frame_bytes(std::min(frame_size, count - first), width);
+#pragma GCC unroll 2
+    for (std::size_t first = 0; first < 2 * half; first += half, to += width) {
+#pragma GCC unroll 8
+      for (std::size_t i = 0; i < half; ++i)
+        store(to + i * joined * width / 8, frame[first + i][lane]);
+    }
   }
-  return to;
+  if (count == 0) return to;
+  const std::size_t width = (*widths)[lane];
+  *to++ = width;
+  for (std::size_t i = 0; joined * i < count; ++i)
+    store(to + i * joined * width / 8, frame[i][lane]);
+  return to + frame_bytes(count, width);
 }
 
 std::uint8_t* put_head(std::uint8_t* to, Predictor predictor, unsigned shift,

@@ -46,7 +46,7 @@ class ColumnPacker {
     Row least, shift;  // Each value is the least plus its level, shifted.
     Row leaders;
     std::array<Row, 2> leading_levels;
-    std::vector<Row> rows;    // The values, then levels, then residuals, then words to write.
+    std::vector<Row> rows;    // The values, perhaps then residuals, then words to write.
     std::vector<Row> widths;  // Of each frame.
     std::size_t count = 0;
     std::array<bool, columns_max> in_pairs{};  // A word has two residuals, and not one.
