@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/lanes.h"
 #include "base/vectorised.h"
 #include "history/blocks/column_format.h"
 
@@ -11,75 +12,133 @@ namespace {
 
 using namespace packing;
 
-using Pairs [[gnu::vector_size(32)]] = std::uint64_t;
-using Frame = std::array<std::uint8_t, (frame_size + 1) * sizeof(std::uint64_t)>;
+using Eight = LanesOf<std::uint32_t, 8>;
 
-std::uint64_t unzigzag(std::uint64_t value) { return value >> 1 ^ -(value & 1); }
+// The unpacking of a frame may read so many bytes past it.
+constexpr std::size_t frame_slack = sizeof(Eight) + sizeof(std::uint32_t);
+using Frame = std::array<std::uint8_t, frame_size * sizeof(std::uint64_t) + frame_slack>;
 
-// These two may read up to a word past the frame. This gives its values [first, last).
-template <class Word, class Undo>
+template <class Words>
+Words unzigzag(const Words& words) {
+  return words >> 1 ^ -(words & 1);
+}
+
+Eight running_sums(const Eight& each) {
+  Eight words = each;
+  words += __builtin_shufflevector(words, Eight{}, 8, 0, 1, 2, 8, 4, 5, 6);
+  words += __builtin_shufflevector(words, Eight{}, 8, 8, 0, 1, 8, 8, 4, 5);
+  return words + __builtin_shufflevector(words, Eight{}, 8, 8, 8, 8, 3, 3, 3, 3);
+}
+
+// Turns a column's residuals into its values, in order: one at a time, or eight narrow ones.
+// The arithmetic wraps round, so a narrow word gets just the low bits of each value.
+template <class Word, Predictor predictor>
+struct Restorer {
+  Word origin = 0;
+  unsigned shift = 0;
+  Word level = 0;  // The last.
+  Word slope = 0;
+
+  Word operator()(std::uint64_t residual) {
+    if (predictor == Predictor::least) level = residual;
+    if (predictor == Predictor::previous) level += unzigzag(residual);
+    if (predictor == Predictor::slope) level += slope += unzigzag(residual);
+    return origin + (level << shift);
+  }
+
+  Eight operator()(const Eight& residuals) {
+    Eight words = residuals;
+    const auto add_up = [&](Word& last) {
+      const Eight sums = running_sums(words);
+      words = sums + std::exchange(last, last + sums[7]);
+    };
+    if (predictor != Predictor::least) words = unzigzag(words);
+    if (predictor == Predictor::slope) add_up(slope);
+    if (predictor != Predictor::least) add_up(level);
+    return origin + (words << shift);
+  }
+};
+
+// Gives a frame's values [first, last).
+template <class Word, class Restore>
 void unpack_some(const std::uint8_t* __restrict bytes, unsigned width, std::size_t first,
-                 std::size_t last, Word* __restrict into, Undo undo) {
+                 std::size_t last, Word* __restrict into, Restore& restore) {
   const std::uint64_t mask = width == 64 ? UINT64_MAX : (std::uint64_t{1} << width) - 1;
   const auto value_at = [&](const std::uint8_t* from, std::size_t bit) {
-    return static_cast<Word>(undo(load<std::uint64_t>(from + bit / 8) >> bit % 8 & mask));
+    return restore(load<std::uint64_t>(from + bit / 8) >> bit % 8 & mask);
   };
   if (last - first < frame_size) {
     for (std::size_t i = first; i < last; ++i) into[i] = value_at(bytes, i * width);
     return;
   }
   // Eight values take `width` whole bytes, so the two halves share their arithmetic.
-#pragma GCC unroll 8
-  for (std::size_t i = 0; i < 8; ++i) {
-    into[i] = value_at(bytes, i * width);
-    into[i + 8] = value_at(bytes + width, i * width);
-  }
+#pragma GCC unroll 16
+  for (std::size_t i = 0; i < frame_size; ++i)
+    into[i] = value_at(bytes + i / 8 * width, i % 8 * width);
 }
 
-// A whole frame of narrow values, four pairs at once.
-void unpack_pairs(const std::uint8_t* bytes, unsigned width, bool zigzagged, std::uint32_t* into) {
-  using Eight [[gnu::vector_size(32)]] = std::uint32_t;
-  const Pairs skipped = Pairs{0, 2, 4, 6} * width % 8;
+Eight words_at(const std::uint8_t* bytes, const Eight& places) {
+  Eight words;
+  std::memcpy(&words, bytes, sizeof words);
+#ifdef __clang__
+  Eight chosen{};
+  for (int lane = 0; lane < 8; ++lane) chosen[lane] = words[places[lane]];
+  return chosen;
+#else
+  return __builtin_shuffle(words, places);
+#endif
+}
+
+// A whole frame of up to 32 bits. Each value lies within two words, which its lane picks.
+template <class Restore>
+void unpack_narrow(const std::uint8_t* bytes, unsigned width, std::uint32_t* into,
+                   Restore& restore) {
+  const Eight bits = Eight{0, 1, 2, 3, 4, 5, 6, 7} * width;
+  const Eight places = bits / 32;
+  const Eight skipped = bits % 32;
+  const auto mask = static_cast<std::uint32_t>((std::uint64_t{1} << width) - 1);
 #pragma GCC unroll 2
   for (std::size_t first = 0; first < frame_size; first += 8, bytes += width) {
-    const auto word = [=](unsigned i) { return load<std::uint64_t>(bytes + i * width / 4); };
-    Pairs pairs = Pairs{word(0), word(1), word(2), word(3)} >> skipped;
-    pairs = (pairs & UINT32_MAX) | pairs >> width << 32;
-    Eight values;
-    std::memcpy(&values, &pairs, sizeof values);
-    values &= (1U << width) - 1;
-    if (zigzagged) values = values >> 1 ^ -(values & 1);
+    const Eight low = words_at(bytes, places) >> skipped;
+    const Eight high = words_at(bytes + sizeof *into, places) << 1 << (31 - skipped);
+    const Eight values = restore((low | high) & mask);
     std::memcpy(into + first, &values, sizeof values);
   }
 }
 
 // The frames hold values [start, count). Only those from `first` on that fit `into` are decoded.
-template <bool zigzagged, class Word>
+template <class Word, class Restore>
 void get_frames(codec::Reader& in, std::size_t start, std::size_t count, std::size_t first,
-                std::span<Word> into) {
-  const auto undo = [](std::uint64_t value) { return zigzagged ? unzigzag(value) : value; };
-  for (Frame padded; start < count && in.ok(); start += frame_size) {
-    const unsigned width = std::min<unsigned>(in.next<std::uint8_t>(), 64);
-    ByteSpan bytes = in.take(frame_bytes(std::min(frame_size, count - start), width));
+                std::span<Word> into, Restore restore) {
+  const ByteSpan all = codec::Reader(in).take(in.left());
+  const auto refuse = [&] { in.take(all.size() + 1); };
+  std::size_t at = 0;
+  for (Frame padded; start < count; start += frame_size) {
+    if (at >= all.size()) return refuse();
+    const unsigned width = all[at++];
+    const std::uint8_t* bytes = all.data() + at;
+    const std::size_t size = start + frame_size <= count ? frame_bytes(frame_size, width)
+                                                         : frame_bytes(count - start, width);
+    at += size;
     if (start >= into.size() || start + frame_size <= first) continue;
-    if (in.left() < sizeof(std::uint64_t)) {
-      padded = {};
-      std::ranges::copy(bytes, padded.begin());
-      bytes = padded;
+    if (at > all.size() || width > 64) return refuse();
+    if (at + frame_slack > all.size()) {
+      std::fill_n(std::copy_n(bytes, size, padded.begin()), frame_slack, 0);
+      bytes = padded.data();
     }
     const std::size_t from = std::max(first, start) - start;
     const std::size_t to = std::min(frame_size, into.size() - start);
     if constexpr (std::is_same_v<Word, std::uint32_t>) {
-      if (to == frame_size && 2 * width <= packed_width_max) {
-        unpack_pairs(bytes.data(), width, zigzagged, &into[start]);
+      if (to == frame_size && width <= 32) {
+        unpack_narrow(bytes, width, &into[start], restore);
         continue;
       }
     }
-    unpack_some(bytes.data(), width, from, to, &into[start], undo);
+    unpack_some(bytes, width, from, to, &into[start], restore);
   }
+  in.take(at);
 }
 
-// The arithmetic wraps round, so a narrow word gets just the low bits of each value.
 template <class Word>
 void get_words(codec::Reader& in, std::size_t count, std::size_t first, std::span<Word> into) {
   const auto head = in.next<std::uint8_t>();
@@ -92,45 +151,47 @@ void get_words(codec::Reader& in, std::size_t count, std::size_t first, std::spa
     for (Word& value : into.subspan(first)) value = std::exchange(origin, origin + step);
     return;
   }
+  if (predictor == Predictor::least)
+    return get_frames(in, 0, count, first, into, Restorer<Word, Predictor::least>{origin, shift});
+  Word level = 0;
+  Word slope = 0;
   for (std::size_t i = 0; i < leaders(predictor); ++i) {
-    const std::uint64_t leader = next_varint(in);
-    if (i < into.size()) into[i] = leader;
+    slope = static_cast<Word>(next_varint(in)) - level;
+    level += slope;
+    if (i < into.size()) into[i] = origin + (level << shift);
   }
-  if (predictor == Predictor::least) {
-    get_frames<false>(in, 0, count, first, into);
+  if (predictor == Predictor::previous) {
+    get_frames(in, 1, count, 0, into, Restorer<Word, Predictor::previous>{origin, shift, level});
   } else {
-    get_frames<true>(in, leaders(predictor), count, 0, into);
+    get_frames(in, 2, count, 0, into,
+               Restorer<Word, Predictor::slope>{origin, shift, level, slope});
   }
-  if (predictor == Predictor::previous && into.size() > 1) {
-    Word value = into[0];
-    for (Word& next : into.subspan(1)) next = value += next;
-  } else if (predictor == Predictor::slope && into.size() > 2) {
-    Word value = into[1];
-    Word slope = into[1] - into[0];
-    for (Word& next : into.subspan(2)) next = value += slope += next;
-  }
-  for (Word& value : into.subspan(first)) value = origin + (value << shift);
 }
 
-// A copy of the reader can stay in registers.
+// A reader of its own can stay in registers. A copy of the whole of `in` would have to wait for
+// the last stores to its fields.
+template <class Get>
+void with_own_reader(codec::Reader& in, Get get) {
+  codec::Reader own(codec::Reader(in).take(in.left()));
+  get(own);
+  in.take(own.ok() ? in.left() - own.left() : in.left() + 1);
+}
+
 VECTORISED void get_wide(codec::Reader& in, std::size_t count, std::size_t first,
                          std::span<std::uint64_t> into) {
-  codec::Reader own = in;
-  get_words(own, count, first, into);
-  in = own;
+  with_own_reader(in, [&](codec::Reader& own) { get_words(own, count, first, into); });
 }
 
 VECTORISED void get_narrow(codec::Reader& in, std::size_t count, std::size_t first,
                            std::span<std::uint32_t> into) {
-  codec::Reader own = in;
-  get_words(own, count, first, into);
-  in = own;
+  with_own_reader(in, [&](codec::Reader& own) { get_words(own, count, first, into); });
 }
 
 }  // namespace
 
 std::uint64_t next_varint(codec::Reader& in) {
   std::uint64_t value = 0;
+#pragma GCC unroll 10
   for (unsigned shift = 0; shift < 64; shift += 7) {
     const std::uint64_t byte = in.next<std::uint8_t>();
     value |= (byte & 0x7F) << shift;
@@ -150,15 +211,16 @@ void get_packed(codec::Reader& in, std::size_t count, std::span<std::uint32_t> i
 }
 
 [[gnu::flatten]] void get_packed(codec::Reader& in, std::size_t count, Column& into) {
-  codec::Reader line = in;
-  if (line.next<std::uint8_t>() != raw(Predictor::line)) {
+  if (codec::Reader(in).next<std::uint8_t>() != raw(Predictor::line)) {
     into.entries.resize(count);
     return get_wide(in, count, 0, into.entries);
   }
   into.entries.clear();
-  into.first = unzigzag(next_varint(line));
-  into.step = unzigzag(next_varint(line));
-  in = line;
+  with_own_reader(in, [&](codec::Reader& line) {
+    line.take(1);
+    into.first = unzigzag(next_varint(line));
+    into.step = unzigzag(next_varint(line));
+  });
 }
 
 }  // namespace freezeframe::storage

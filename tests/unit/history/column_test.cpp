@@ -103,6 +103,39 @@ TEST(Column, HasTheSameBytesInAFieldOfAnySize) {
   }
 }
 
+TEST(Column, OfFourBytesComesBackUnderEveryPredictorAndWidth) {
+  std::mt19937_64 random(1);
+  std::array packers{ColumnPacker(2), ColumnPacker(4), ColumnPacker(8)};
+  std::set<unsigned> predictors;
+  for (int round = 0; round < 6000; ++round) {
+    const std::size_t count = 1 + random() % 150;
+    std::vector<Values> all(1 + random() % ColumnPacker::columns_max);
+    const std::size_t stride = 4 * all.size();
+    Bytes rows(count * stride + row_slack, 0xA5);
+    std::vector<Strided> columns;
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      all[i] = drawn_column(random, count, random() % 4);
+      for (std::size_t row = 0; row < count; ++row)
+        store<std::uint32_t>(&rows[row * stride + 4 * i], all[i][row] &= UINT32_MAX);
+      columns.push_back({&rows[4 * i], stride, 4});
+    }
+    packers.at(round % 3).pack(columns, count);
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      const Bytes bytes = packed(packers.at(round % 3), i, count);
+      ASSERT_EQ(bytes, packed(all[i]));
+      predictors.insert(bytes[0] % 4);
+      codec::Reader in(bytes);
+      std::vector<std::uint32_t> back(count);
+      get_packed(in, count, back);
+      ASSERT_TRUE(in.ok() && in.at_end() && std::ranges::equal(back, all[i]));
+      codec::Reader cut_short(ByteSpan(bytes).first(random() % bytes.size()));
+      get_packed(cut_short, count, back);
+      ASSERT_FALSE(cut_short.ok());
+    }
+  }
+  EXPECT_EQ(predictors.size(), 4);
+}
+
 TEST(Column, HasTheDocumentedBytes) {
   EXPECT_EQ(packed({5, 7, 9, 11}), (Bytes{0x00, 10, 4}));
   EXPECT_EQ(packed({8, 20, 12, 16}), (Bytes{2 << 2 | 1, 16, 2, 0b10'01'11'00}));
