@@ -148,7 +148,7 @@ void BlockWriter::add_slice(const Slicer::Cut& cut) {
     if (number + 1 < sensors_.size()) sensors_[number + 1].tally.prefetch_strip();
     if (number + 2 < sensors_.size()) prefetch_bytes(&sensors_[number + 2], sizeof(SensorState));
     prefetch_bytes(slice.runs.data() + start, std::min(last_size, slice.runs.capacity() - start));
-    codec_.put(slice.runs, run, layout_index, state.trial);
+    codec_.put(slice.runs, run, layout_index, trial_);
     slice.ends.emplace_back(run.sensor, slice.runs.size());
     state.sensor = run.sensor;
     last_size = slice.runs.size() - start;

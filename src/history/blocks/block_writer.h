@@ -42,7 +42,6 @@ class BlockWriter {
   struct SensorState {
     SensorId sensor{};
     std::size_t size = 0;  // Of its runs.
-    PlanesTrial trial;
     SensorTally tally;
   };
 
@@ -65,6 +64,7 @@ class BlockWriter {
   std::vector<SensorState> sensors_;  // By the slicer's numbers.
   std::size_t bytes_ = 0;
   RunCodec codec_;
+  PlanesTrial trial_;
   BlockTotals totals_;
   BoundsBuilder bounds_;
   Records rejected_;

@@ -9,13 +9,8 @@
 namespace freezeframe::storage {
 namespace {
 
-// zstd gains little on fewer, and the short runs of a crowded group must stay cheap to write.
-constexpr std::size_t planes_records_min = 128;
-
-// It seldom beats a waveform, so then it is tried only if a sensor has a slice nearly to itself.
+// zstd seldom beats a waveform, so then it is tried only if a sensor has a slice nearly to itself.
 constexpr std::size_t planes_records_min_for_waveforms = 2048;
-
-constexpr std::size_t planes_tried_every = 16;
 
 using Packed = boost::container::static_vector<Strided, ColumnPacker::columns_max>;
 
@@ -82,20 +77,6 @@ void RunColumns::set_values(const std::uint8_t* records) {
     copy_field(field, count, records + at, size, values.data() + at * count, field.size);
     at += field.size;
   }
-}
-
-bool PlanesTrial::is_due(std::size_t count, std::size_t packed_size) {
-  if (count < planes_records_min) return false;
-  const std::size_t bits = 8 * packed_size / count;
-  const bool is_alike = 8 * bits >= 7 * packed_bits_ && 7 * bits <= 8 * packed_bits_;
-  if (runs_to_skip_ == 0 || !is_alike) return true;
-  --runs_to_skip_;
-  return false;
-}
-
-void PlanesTrial::note(std::size_t count, std::size_t packed_size, std::size_t planes_size) {
-  packed_bits_ = 8 * packed_size / count;
-  runs_to_skip_ = planes_size > packed_size ? planes_tried_every - 1 : 0;
 }
 
 std::uint8_t* RunCodec::put_plain_columns(std::uint8_t* to, const RunColumns& run) {
@@ -166,14 +147,14 @@ void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, Plan
   std::uint8_t* const values_start = put_plain_columns(columns_.data(), run);
   std::uint8_t* end = put_channels(values_start, run, record_size);
   bool in_planes = false;
-  if (const std::size_t packed_size = end - values_start;
-      (!has_waveform_ || count >= planes_records_min_for_waveforms) &&
-      trial.is_due(count, packed_size)) {
+  const std::size_t packed_size = end - values_start;
+  if (const PlanesTrial::Run tried{run.sensor, layout, count, packed_size};
+      (!has_waveform_ || count >= planes_records_min_for_waveforms) && trial.is_due(tried)) {
     run_.layout = run.layout;
     run_.count = count;
     run_.set_values(run.rows);
     const Bytes planes = compress_values(run_.values, *run.layout, count);
-    trial.note(count, packed_size, planes.size());
+    trial.note(tried, planes.size());
     // They are slower to read, so they must win by more than a little.
     in_planes = planes.size() * 20 < packed_size * 19;
     if (in_planes) end = std::ranges::copy(planes, put_varint(values_start, planes.size())).out;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "history/blocks/column_packer.h"
+#include "history/blocks/planes_trial.h"
 #include "history/blocks/waveform.h"
 #include "wire/channel_plan.h"
 
@@ -65,18 +66,6 @@ struct RunParts {
   Instant through = Instant::max();
   std::span<const PickedChannel> picks;  // As in a ChannelRun.
   bool keys = true;                      // Otherwise, of the plain columns, only stamps and flags.
-};
-
-// When to try planes for one sensor's runs. A try costs twenty times as much as packing, and what
-// it has lost on once it mostly loses on again, until the values change their nature.
-class PlanesTrial {
- public:
-  bool is_due(std::size_t count, std::size_t packed_size);
-  void note(std::size_t count, std::size_t packed_size, std::size_t planes_size);
-
- private:
-  std::size_t runs_to_skip_ = 0;
-  std::size_t packed_bits_ = 0;  // For each record of the run that was last tried.
 };
 
 // Holds working memory, so reuse one.

@@ -157,15 +157,35 @@ TEST(BlockWriter, TakesMoreOverlappingBatchesThanItMayHoldInPasses) {
             Rewritten(shape, batches_of(sorted, order, 50, true), {end_of_time}).index);
 }
 
+// How many of so many runs are tried, if their planes all have that size.
+std::size_t tries(PlanesTrial& trial, const PlanesTrial::Run& run, std::size_t planes_size,
+                  std::size_t runs) {
+  std::size_t tried = 0;
+  for (; runs > 0; --runs) {
+    if (!trial.is_due(run)) continue;
+    trial.note(run, planes_size);
+    ++tried;
+  }
+  return tried;
+}
+
 TEST(PlanesTrial, RestsAfterALossUntilTheValuesChange) {
   PlanesTrial trial;
-  EXPECT_FALSE(trial.is_due(100, 4000));
-  ASSERT_TRUE(trial.is_due(1000, 4000));
-  trial.note(1000, 4000, 4100);
-  EXPECT_FALSE(trial.is_due(1000, 4050));
-  ASSERT_TRUE(trial.is_due(1000, 6000));
-  trial.note(1000, 6000, 3000);
-  EXPECT_TRUE(trial.is_due(1000, 6000));
+  EXPECT_EQ(tries(trial, {SensorId{1}, 0, 100, 4000}, 3000, 5), 0);
+  EXPECT_EQ(tries(trial, {SensorId{1}, 0, 1000, 4000}, 4100, 1), 1);
+  EXPECT_EQ(tries(trial, {SensorId{1}, 0, 1000, 4050}, 4100, 15), 0);
+  EXPECT_EQ(tries(trial, {SensorId{1}, 0, 1000, 6000}, 3000, 5), 5);
+}
+
+TEST(PlanesTrial, SharesALossAmongAlikeRunsButGoesOnWithASensorThatWins) {
+  PlanesTrial trial;
+  const PlanesTrial::Run winner{SensorId{1}, 0, 1000, 4000};
+  EXPECT_EQ(tries(trial, winner, 3000, 1), 1);
+  EXPECT_EQ(tries(trial, {SensorId{2}, 0, 1000, 4000}, 4100, 1), 1);
+  EXPECT_EQ(tries(trial, {SensorId{3}, 0, 1000, 4000}, 4100, 15), 0);
+  EXPECT_EQ(tries(trial, {SensorId{3}, 0, 1000, 4000}, 4100, 64 + 3 * 256), 4);
+  EXPECT_EQ(tries(trial, {SensorId{4}, 1, 1000, 4000}, 4100, 1), 1);
+  EXPECT_EQ(tries(trial, winner, 3000, 5), 5);
 }
 
 }  // namespace
