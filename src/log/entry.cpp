@@ -55,8 +55,19 @@ std::optional<EntryFrame> frame_at(ByteSpan bytes, std::size_t offset,
                     std::move(entry), offset, size};
 }
 
-Result<LogEntry> entry_in(Bytes bytes, const EntryPlace& place) {
-  const SharedBytes whole(std::move(bytes));
+// Rewriting reads the whole log back, so this memory is not cleared first.
+struct EntryBuffer {
+  // NOLINTBEGIN(*-avoid-c-arrays)
+  explicit EntryBuffer(std::size_t size)
+      : owner(std::make_unique_for_overwrite<std::uint8_t[]>(size)), bytes(owner.get(), size) {}
+
+  std::shared_ptr<std::uint8_t[]> owner;
+  // NOLINTEND(*-avoid-c-arrays)
+  std::span<std::uint8_t> bytes;
+};
+
+Result<LogEntry> entry_in(const EntryBuffer& buffer, const EntryPlace& place) {
+  const SharedBytes whole(buffer.owner, buffer.bytes);
   std::optional<EntryFrame> frame = frame_at(whole.span(), place.offset, &whole);
   if (!frame || frame->ordinal != place.ordinal) {
     return fail(ErrorCode::damaged, "its checksum does not match");
@@ -65,9 +76,9 @@ Result<LogEntry> entry_in(Bytes bytes, const EntryPlace& place) {
 }
 
 Result<LogEntry> read_unnamed(const EntryPlace& place) {
-  Bytes bytes(place.size);
-  TRY(read_exactly(*place.segment->file, place.offset, bytes));
-  return entry_in(std::move(bytes), place);
+  const EntryBuffer buffer(place.size);
+  TRY(read_exactly(*place.segment->file, place.offset, buffer.bytes));
+  return entry_in(buffer, place);
 }
 
 }  // namespace
@@ -120,9 +131,9 @@ Result<LogEntry> read_entry(const EntryPlace& place) {
 }
 
 std::optional<LogEntry> read_cached_entry(const EntryPlace& place) {
-  Bytes bytes(place.size);
-  if (!place.segment->file->read_cached(place.offset, bytes)) return {};
-  Result<LogEntry> entry = entry_in(std::move(bytes), place);
+  const EntryBuffer buffer(place.size);
+  if (!place.segment->file->read_cached(place.offset, buffer.bytes)) return {};
+  Result<LogEntry> entry = entry_in(buffer, place);
   if (!entry) return {};
   return std::move(*entry);
 }
