@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/bytes.h"
 #include "base/numbers.h"
 #include "base/vectorised.h"
 
@@ -20,6 +21,9 @@ constexpr double fraction_rounder = 0x1.8p12;
 
 // A sine is off by less than this many 2^-40.
 constexpr double error_max = 16;
+
+// So many turns have no fraction worth the name, and count as none.
+constexpr double turns_max = 0x1p50;
 
 using Chunk = std::array<double, 64>;
 
@@ -60,6 +64,29 @@ VECTORISED void add_turns(Direction& to, const Chunk& turns, std::size_t count) 
   add_fixed(to.cosines, cosines);
 }
 
+// Sets the first `count` turns, and returns whether all are usual ones, which need no other check.
+template <class Real>
+bool get_usual_turns(const std::uint8_t* first, std::size_t stride, std::size_t count,
+                     double turns_per_unit, Chunk& turns) {
+  std::array<Real, std::tuple_size_v<Chunk>> angles;  // NOLINT(*-member-init)
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < count; ++i) angles[i] = load<Real>(first + i * stride);
+  std::int64_t largest = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    turns[i] = angles[i] * turns_per_unit;
+    largest = std::max(largest, std::bit_cast<std::int64_t>(turns[i]) & INT64_MAX);
+  }
+  return largest < std::bit_cast<std::int64_t>(turns_max);
+}
+
+VECTORISED bool get_usual_turns(ChannelType type, const std::uint8_t* first, std::size_t stride,
+                                std::size_t count, double turns_per_unit, Chunk& turns) {
+  if (type == ChannelType::float32)
+    return get_usual_turns<float>(first, stride, count, turns_per_unit, turns);
+  return type == ChannelType::float64 &&
+         get_usual_turns<double>(first, stride, count, turns_per_unit, turns);
+}
+
 double total_of(const Direction::Sum& sum) {
   __extension__ using Wide = __int128;
   return static_cast<double>(Wide{sum.high} * (1 << low_bits) + sum.low);
@@ -74,10 +101,15 @@ void Direction::add(AngleUnit unit, ChannelType type, const std::uint8_t* first,
   const double turns_per_unit = 1 / full_turn(unit);
   Chunk turns;
   for (std::size_t done = 0; done < values;) {
-    std::size_t count = 0;
-    for (; done < values && count < turns.size(); ++done) {
+    std::size_t count = std::min(turns.size(), values - done);
+    if (get_usual_turns(type, first + done * stride, stride, count, turns_per_unit, turns)) {
+      add_turns(*this, turns, count);
+      done += count;
+      continue;
+    }
+    for (count = 0; done < values && count < turns.size(); ++done) {
       const double turn = number_at(first + done * stride, type) * turns_per_unit;
-      if (std::isfinite(turn)) turns[count++] = std::abs(turn) < 0x1p50 ? turn : 0;
+      if (std::isfinite(turn)) turns[count++] = std::abs(turn) < turns_max ? turn : 0;
     }
     add_turns(*this, turns, count);
   }
