@@ -62,6 +62,8 @@ def test_a_quiet_run_saves_and_reads_back_every_record(freezeframe: Program,
     assert report["pictures"] + report["refused"] == 200
     assert report["read_back_share"] == 1
     assert report["rechecked"] > 0
+    assert report["simulator_cpu_cores"] <= report["cpu_cores_of"]["gateways"]
+    assert report["node_messages_per_s"] > 100  # A request and an answer for most pictures.
     for figure in ("answer_lag_ms", "stable_lag_ms", "ack_ms"):
         assert 0 < report[figure]["p50"] <= report[figure]["p99"] <= report[figure]["max"]
     assert ElementTree.parse(tmp_path / "lag.svg").getroot().tag.endswith("svg")
@@ -282,6 +284,7 @@ def test_each_host_runs_its_share_and_the_faults_that_fall_on_it(freezeframe: Pr
     assert_right(report)
     assert report["saved"] == RECORDS
     assert report["peak_rss_mb"] > 0 and report["cpu_cores_of"]["nodes"] > 0
+    assert report["node_messages_per_s"] > 0
     assert "0 wrong, 0 lost" in run.stderr
     assert [host.wait(PATIENCE_S) for host in hosts] == [0, 0]
     for folder in tmp_path.glob("host-*/*"):

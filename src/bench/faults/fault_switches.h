@@ -28,8 +28,10 @@ struct Switches {
   std::array<std::atomic<int>, party_count> deaf_to;
   std::array<std::atomic<int>, party_count> mute_to;
   std::atomic<int> disk_full;
-  std::atomic<bool> writing;              // Set by a gateway that is not standing by.
-  std::atomic<std::uint64_t> unreported;  // Of its `News::old`. This outlives a kill.
+  std::atomic<bool> writing;                   // Set by a gateway that is not standing by.
+  std::atomic<std::uint64_t> unreported;       // Of its `News::old`. This outlives a kill.
+  std::atomic<std::int64_t> simulator_cpu_ns;  // As in `Usage`. This outlives a kill too.
+  std::atomic<std::uint64_t> messages;         // Sent to other processes, and received from them.
   sem_t power_fails;
   std::atomic<std::optional<int>> cpu;
   Trace trace;

@@ -25,6 +25,7 @@ class FaultyLink : public Interposer {
   void send(Peer to, const Message& message) override {
     tracer_.on_sent(message);
     if (is_self(to)) return network->send(to, message);
+    ++switches_.messages;
     if (switches_.mute_to.at(raw(party_of(to))) > 0) return;
     if (may_narrow_ && width() == 0) outgoing_.count(message, steady_now());
     if (is_sound() && outgoing_.empty()) return network->send(to, message);
@@ -33,6 +34,7 @@ class FaultyLink : public Interposer {
 
   void on_message(Peer from, Message&& message, Now now) override {
     if (is_self(from)) return machine->on_message(from, std::move(message), now);
+    ++switches_.messages;
     if (!is_node(from) && is_from_a_writer(message)) gateways_.insert(from);
     if (switches_.deaf_to.at(raw(party_of(from))) > 0) return;
     if (may_narrow_ && width() == 0) incoming_.count(message, now.steady);
@@ -78,7 +80,7 @@ class FaultyLink : public Interposer {
     return gateways_.contains(peer) ? Party::gateway : Party::other;
   }
 
-  const Switches& switches_;
+  Switches& switches_;
   std::optional<NodeId> self_;
   bool may_narrow_;
   Tracer tracer_;

@@ -156,9 +156,10 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   const Elapsed elapsed = true_time_of(now) - start_->origin();
   if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
 
+  SampledCpu::Stretch stretch(offering_cpu_);
   feed_->take(elapsed, [&](std::span<const Arrival> arrived) {
     for (std::size_t made = 0; made < arrived.size();) made = make_offers(arrived, made, elapsed);
-    intake.offer(std::span(offers_).first(arrived.size()));
+    stretch.leave_out([&] { intake.offer(std::span(offers_).first(arrived.size())); });
   });
   note_lost(feed_->take_lost());
 
@@ -229,6 +230,7 @@ void SimulatedGateway::note_lost(std::span<const Arrival> lost) {
 
 void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   const std::lock_guard lock(mutex_);
+  const SampledCpu::Stretch stretch(counting_cpu_);
   folder_.add(verdicts, ids_, news_.runs);
   if (!start_) return count_old(verdicts.tickets.size());  // `gateway_` may not even be set.
   if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {

@@ -6,6 +6,7 @@
 #include "bench/check/verdict_runs.h"
 #include "bench/load/feed.h"
 #include "bench/load/fleet_ids.h"
+#include "bench/load/sampled_cpu.h"
 #include "bench/load/true_clock.h"
 #include "bench/report/histogram.h"
 #include "freezeframe/gateway.h"
@@ -50,6 +51,9 @@ class SimulatedGateway : private Source {
   Duration behind() const;
   bool exhausted() const { return next_arrival_.load() == forever; }
 
+  // What the gateway's threads have spent on making records up, and on counting their verdicts.
+  Duration simulator_cpu() const { return offering_cpu_.total() + counting_cpu_.total(); }
+
  private:
   SimulatedGateway(const Fleet& fleet, std::span<const SensorId> ids, std::uint32_t index,
                    const TrueClock& clock)
@@ -79,11 +83,13 @@ class SimulatedGateway : private Source {
   std::array<Offer, Feed::arrivals_at_once> offers_;
   std::array<Token, Feed::arrivals_at_once> causes_;
   Bytes values_;
+  SampledCpu offering_cpu_;
 
   std::atomic<Elapsed> next_arrival_{};
   std::mutex mutex_;
   News news_;
   VerdictFolder folder_;
+  SampledCpu counting_cpu_;
   VerdictRuns::Size room_;            // Of the thread that takes the news.
   std::unique_ptr<Gateway> gateway_;  // Last, so that its thread ends first.
 };

@@ -12,6 +12,16 @@ struct Usage {
   Duration node_cpu{};
   Duration gateway_cpu{};
   Duration collector_cpu{};
+  Duration simulator_cpu{};  // The part of `gateway_cpu` that stands in for sensors.
+  std::uint64_t node_messages = 0;
+
+  void add(const Usage& other, int sign = 1) {
+    node_cpu += sign * other.node_cpu;
+    gateway_cpu += sign * other.gateway_cpu;
+    collector_cpu += sign * other.collector_cpu;
+    simulator_cpu += sign * other.simulator_cpu;
+    node_messages += sign * other.node_messages;
+  }
 };
 
 // In bytes of resident memory. A log on tmpfs is not counted.

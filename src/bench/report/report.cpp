@@ -57,6 +57,11 @@ std::uint64_t read_backs_excused(const Report& report) {
   return missed.in_struck_groups + (report.storage == "remote" ? missed.in_calm_groups : 0);
 }
 
+double node_messages_per_s(const Report& report) {
+  return std::round(per_second(report, report.usage.node_messages) /
+                    report.scenario.cluster.nodes());
+}
+
 double cpu_ns_per_record(const Report& report) {
   return std::round(ratio(product_cpu(report).count(), report.checks.findings.saved()));
 }
@@ -206,16 +211,17 @@ std::string describe_costs(const Report& report) {
   }
   if (report.storage == "remote") return text;
   return text + fmt::format(
-                    "CPU      {} ns a record, or {} cores: nodes {}, gateways {}, collectors {}, "
-                    "readers {}; and {} "
-                    "for the checker\n"
+                    "CPU      {} ns a record, or {} cores: nodes {}, gateways {} (of which the "
+                    "simulator {}), collectors {}, readers {}; and {} for the checker\n"
+                    "Messages {} a second, sent and received by the mean node\n"
                     "Memory   largest node {} MB, gateway {} MB; all {} MB (first half {} MB)\n",
                     cpu_ns_per_record(report), cores(report, product_cpu(report)),
                     cores(report, report.usage.node_cpu), cores(report, report.usage.gateway_cpu),
+                    cores(report, report.usage.simulator_cpu),
                     cores(report, report.usage.collector_cpu), cores(report, report.reader_cpu),
-                    cores(report, report.checker_cpu), megabytes(report.memory.largest_node),
-                    megabytes(report.memory.largest_gateway), megabytes(report.memory.total),
-                    megabytes(report.early_memory));
+                    cores(report, report.checker_cpu), node_messages_per_s(report),
+                    megabytes(report.memory.largest_node), megabytes(report.memory.largest_gateway),
+                    megabytes(report.memory.total), megabytes(report.early_memory));
 }
 
 std::string describe_checks(const Report& report) {
@@ -398,6 +404,8 @@ std::string as_json(const Report& report) {
                   {"two_member_share", two_member_share(report)},
                   {"cpu_cores", cores(report, product_cpu(report))},
                   {"cpu_ns_per_record", cpu_ns_per_record(report)},
+                  {"simulator_cpu_cores", cores(report, report.usage.simulator_cpu)},
+                  {"node_messages_per_s", node_messages_per_s(report)},
                   {"blocks_overdue", report.groups.blocks_overdue},
                   {"uploaded_bytes", report.groups.uploaded_bytes},
                   {"upload_lag_ms", report.groups.upload_lag / 1ms},

@@ -259,9 +259,7 @@ class Coordinator {
   void count_cpu(int sign) {
     const Usage usage = processes_ != nullptr ? processes_->usage() : Usage{};
     const Duration checker = checker_->cpu_time() + receiver_->cpu_time();
-    report_.usage.node_cpu += sign * usage.node_cpu;
-    report_.usage.gateway_cpu += sign * usage.gateway_cpu;
-    report_.usage.collector_cpu += sign * usage.collector_cpu;
+    report_.usage.add(usage, sign);
     report_.checker_cpu += sign * checker;
     report_.reader_cpu += sign * (cpu_time_of(CLOCK_PROCESS_CPUTIME_ID) - checker);
   }

@@ -104,11 +104,7 @@ Result<> Hosts::check_alive(bool /*sensors_done*/) {
 Usage Hosts::usage() const {
   const std::lock_guard lock(mutex_);
   Usage usage;
-  for (const Host& host : hosts_) {
-    usage.node_cpu += host.stats->usage.node_cpu;
-    usage.gateway_cpu += host.stats->usage.gateway_cpu;
-    usage.collector_cpu += host.stats->usage.collector_cpu;
-  }
+  for (const Host& host : hosts_) usage.add(host.stats->usage);
   return usage;
 }
 

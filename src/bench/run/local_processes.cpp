@@ -267,6 +267,8 @@ Usage LocalProcesses::usage() const {
   for (ProcessIndex process = 0; process < times.size(); ++process) {
     Duration& others = is_gateway(process) ? usage.gateway_cpu : usage.collector_cpu;
     (process < nodes_ ? usage.node_cpu : others) += times[process];
+    usage.simulator_cpu += Duration{board_[process].simulator_cpu_ns};
+    if (process < nodes_) usage.node_messages += board_[process].messages;
   }
   return usage;
 }

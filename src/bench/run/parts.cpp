@@ -115,10 +115,17 @@ class Reporter {
                                  .last = last},
                    shares_the_readers_link));
     if (switches_ != nullptr) switches_->unreported -= told;
+    if (switches_ != nullptr) count_simulator_cpu(gateway);
     return {};
   }
 
  private:
+  // This thread does nothing but report, which a real gateway has no need of.
+  void count_simulator_cpu(const SimulatedGateway& gateway) {
+    const Duration used = gateway.simulator_cpu() + cpu_time_of(CLOCK_THREAD_CPUTIME_ID);
+    switches_->simulator_cpu_ns += (used - std::exchange(cpu_counted_, used)).count();
+  }
+
   CoordinatorLink& link_;
   const TrueClock& clock_;
   Instant origin_;
@@ -126,6 +133,7 @@ class Reporter {
   std::uint64_t unreported_before_;
   Duration period_;
   Duration frozen_for_{};
+  Duration cpu_counted_ = cpu_time_of(CLOCK_THREAD_CPUTIME_ID);
   Histogram acks_;
   std::uint64_t reports_ = 0;
 };
