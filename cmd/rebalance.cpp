@@ -1,6 +1,7 @@
 #include "admin/draining.h"
 #include "admin/holdup.h"
-#include "directory/placement.h"
+#include "directory/group_loads.h"
+#include "directory/rebalancing.h"
 #include "freezeframe/reader.h"
 #include "operator.h"
 #include "text/table.h"
@@ -69,10 +70,22 @@ Result<std::map<SensorId, double>> measure_rates(const Options& options, const D
   return rates;
 }
 
+Result<> check_can_grow(const Options& options, Admin& admin, const std::string& sensor_class) {
+  const CatalogPtr catalog = TRY(fetch_catalog(admin));
+  const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
+  const Duration lateness = TRY(dataset.lateness_of_class(sensor_class));
+  if (dataset.archive || !directory::is_long(lateness)) return {};
+  const std::map<SensorId, double> rates = TRY(measure_rates(options, dataset));
+  return directory::check_can_keep_busy(*catalog, directory::with_rates(dataset, rates),
+                                        sensor_class, options.add_groups,
+                                        directory::traffic_of({}, rates));
+}
+
 Result<> run(const Options& options) {
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   if (!options.dry_run) TRY(admin->learn_nodes());
   const std::string resized = options.sensor_class.value_or(std::string(default_class));
+  if (options.add_groups > 0) TRY(check_can_grow(options, *admin, resized));
   for (unsigned i = 0; i < options.add_groups; ++i) {
     fmt::print(stderr, "Added {}.\n",
                describe_group(TRY(admin->add_group(options.dataset, resized))));
@@ -90,9 +103,11 @@ Result<> run(const Options& options) {
   for (const GroupId group : removed)
     fmt::print(stderr, "{} {}.\n", options.dry_run ? "Would remove" : "Removed",
                describe_group(group));
-  if (!dataset.archive)
-    dataset = directory::with_rates(dataset, TRY(measure_rates(options, dataset)));
-  std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(catalog, dataset));
+  std::map<SensorId, double> rates;
+  if (!dataset.archive) rates = TRY(measure_rates(options, dataset));
+  dataset = directory::with_rates(dataset, rates);
+  std::vector<MoveSensors::Move> moves = TRY(
+      directory::plan_rebalance(catalog, dataset, directory::traffic_of(admin->status(), rates)));
   if (options.sensor_class)
     std::erase_if(moves, [&](const auto& move) { return dataset.class_of(move.to) != resized; });
   if (!options.dry_run) TRY(admin->move_within_classes(options.dataset, moves));

@@ -22,7 +22,44 @@ We built the second first, expecting steps to be enough. They were not: as the l
 is a sliver, and a writer takes several slivers. The third has no steps and is less code.
 
 A caller that knows the dataset's total rate, as the simulator does, passes it, and the level is then the exact even
-share. With gateways as uneven as Zipf's law, that gave at most 120 streams for 100 groups, and loads within 1%.
+share. With gateways as uneven as Zipf's law, that alone gave at most 120 streams for 100 groups, and loads within 1%.
+
+## Whole groups for a large gateway
+
+An exact share ends nearly every gateway in the middle of a group. So `real-fleet` had 139 streams on 100 groups, and a group with two writers takes twice the batches.
+Its gateways have from 1.8 to 5.6 groups' load, and the directory sees them one at a time. We tried each rule on a model with divisible loads, in the scenario's order and in 100 random ones.
+
+| A gateway of about a group's load or more takes | Streams | Busiest and lightest, over the mean | Worst random order |
+|---|---|---|---|
+| Exact shares, as before | 139 | 1.00, 1.00 | 139 |
+| The nearest number of vacant groups, with none above 1.25 of the mean | 100 | 1.25, 0.61 | 103 |
+| The same, rounded by ratio | 100 | 1.25, 0.61 | 105 |
+| The same, rounded up from 0.4 | 100 | 1.25, 0.85 | 106 |
+| The nearest number, with none above 1.2 | 102 | 1.20, 0.81 | 106 |
+| **The nearest number, with none above 1.225** | **100** | **1.22, 0.83** | **103** |
+
+The number is nearest to the load that the vacant groups must still take, so one gateway's rounding is made up for by the next, and the last leaves none empty.
+The limit is the square root of 1.5: a gateway of 2.45 shares is that far off on two groups and on three, and no larger one fits worse.
+The prototype that suggested this rounded the running total, and had no limit. By argument it could give a gateway of 2.9 shares two groups, so we did not build it.
+
+Where too few groups are vacant, a gateway takes the fewest light ones that keep within the limit. That is not always a gain: 77 equal gateways of 1.3 shares get 181 streams in the model, where they had 176. 59 get 145 for 158, and 83 get 100 for 182.
+
+A long list of sensors goes in requests of 256 kB. Each now says how much load came before it and comes after, and the directory goes on from the group that was filled last.
+The real fleet got the same 100 streams, and loads from 0.83 to 1.22, in requests of 400, 900, 1,100, 1,700 and 5,000 sensors. A directory of 0.8.0 ignores the two fields.
+
+Two groups and two gateways of `real-fleet`'s traffic, old and new at the same time on the same three cores of a crowded machine:
+
+| | Three streams | Two streams |
+|---|---|---|
+| ns a record | 1,193, 1,177, 1,185, 1,164 | 998, 989, 995, 972 |
+| A node's messages a second | 1,533, 1,566, 1,542, 1,554 | 917, 919, 920, 926 |
+| p99 of the lag, ms | 4.3, 4.2, 4.1, 4.3 | 4.3, 4.1, 4.1, 4.5 |
+
+That is 0.84 of the CPU, from 1.5 writers a group. The full fleet had 1.39, so it should gain less. The busier group had only 1.10 of the mean here, so this does not show what 1.22 does to the tail on separate machines.
+The `gateway` command gives no total rate. It already began each gateway in the lightest group, and gains nothing.
+
+`rebalance` would have undone all this, since it evened loads to a tenth. A wider tolerance for everyone would leave one writer's two groups at 1.29 and 0.71 for no reason.
+So it asks the groups for their streams, and spares only a group with at most one writer, in a class that does not have exactly one, while its load is from 0.5 to 1.3 of the mean.
 
 ## A group that is added
 

@@ -26,25 +26,31 @@ std::size_t encoded_size(const SensorSpec& spec, Bytes& scratch) {
 }
 
 // The sensors that the directory has not got as they are given, in requests of a fair size.
-std::vector<std::vector<SensorSpec>> requests_for(const Dataset& dataset,
-                                                  const std::vector<SensorSpec>& sensors) {
-  std::vector<std::vector<SensorSpec>> requests;
+std::vector<RegisterSensors> requests_for(const Dataset& dataset,
+                                          const std::vector<SensorSpec>& sensors) {
+  const bool of_one_class = std::ranges::adjacent_find(sensors, std::not_equal_to(),
+                                                       &SensorSpec::sensor_class) == sensors.end();
+  std::vector<RegisterSensors> requests;
   std::size_t size = request_size_max;
+  std::uint64_t load = 0;
   Bytes scratch;
   for (const SensorSpec& spec : sensors) {
-    if (const Sensor* known = dataset.find(spec.name)) {
+    const Sensor* known = dataset.find(spec.name);
+    const bool needs_a_group = known == nullptr || directory::changes_class(dataset, *known, spec);
+    if (!needs_a_group) {
       const Result<directory::SensorFacts> facts = directory::facts_after_registering(*known, spec);
-      if (facts && *facts == directory::facts_of(*known) &&
-          !directory::changes_class(dataset, *known, spec))
-        continue;
+      if (facts && *facts == directory::facts_of(*known)) continue;
     }
     if (size >= request_size_max) {
-      requests.emplace_back();
+      requests.push_back({.dataset = dataset.name, .earlier_load = load});
       size = 0;
     }
-    requests.back().push_back(spec);
+    requests.back().sensors.push_back(spec);
     size += encoded_size(spec, scratch);
+    if (needs_a_group && of_one_class) load += spec.timing.load();
   }
+  for (std::size_t next = 1; next < requests.size(); ++next)
+    requests[next - 1].later_load = load - requests[next].earlier_load;
   return requests;
 }
 
@@ -187,9 +193,10 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
   for (const SensorSpec& spec : sensors)
     TRY(directory::check_class(*TRY(before->dataset(dataset)), spec));
   std::vector<GroupId>& used = groups_used_[dataset];
-  for (auto& specs : requests_for(*TRY(before->dataset(dataset)), sensors)) {
-    const std::string last = specs.back().name;
-    RegisterSensors request{dataset, std::move(specs), dataset_rate, used};
+  for (RegisterSensors& request : requests_for(*TRY(before->dataset(dataset)), sensors)) {
+    const std::string last = request.sensors.back().name;
+    request.dataset_rate = dataset_rate;
+    request.beside = used;
     if (chosen_by != nullptr) {
       request.known = chosen_by->sensors.size();
       request.names_version = chosen_by->settings_version;

@@ -39,6 +39,8 @@ GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   if (const ReplicaStatus* best = best_informed(status)) {
     diagnosis.epoch = {best->config->term, best->view};
     diagnosis.members = best->view.members;
+    diagnosis.has_writer =
+        std::ranges::any_of(best->config->streams, &Stream::writer_holds_frontier);
     roster = best->config->replicas();
     if (best->config->settings.kind == DatasetKind::live &&
         diagnosis.frontier > beginning_of_time) {
@@ -437,23 +439,32 @@ void warn_of_absences(const Survey& survey, const Dataset& dataset, Diagnosis& d
       format_instant(since)));
 }
 
-// It counts only if every group of its class that has sensors is well within the lateness.
+// It counts only if every group of its class that is written to is well within the lateness.
 std::optional<Holdup> held_by_empty_group(const Dataset& dataset,
                                           const std::vector<GroupDiagnosis>& groups) {
+  const auto is_written = [](const GroupDiagnosis& group) {
+    return group.sensors > 0 && group.has_writer;
+  };
   const GroupDiagnosis& last = *std::ranges::min_element(groups, {}, &GroupDiagnosis::frontier);
   std::optional<Duration> lag;
   for (const GroupDiagnosis& group : groups) {
-    if (group.sensors > 0 && group.sensor_class == last.sensor_class)
+    if (is_written(group) && group.sensor_class == last.sensor_class)
       lag = std::max(lag, std::optional(group.lag.value_or(24h)));
   }
-  if (last.sensors > 0 || last.removed || !lag ||
+  if (is_written(last) || last.removed || !lag ||
       *lag + lag_allowed >= dataset.lateness_of(last.id))
     return std::nullopt;
-  return Holdup{.group = last.id,
-                .kind = Holdup::Kind::empty,
-                .why = fmt::format("{} has no sensors, so it waits out the lateness. Move one "
-                                   "there with `freezeframe sensors NAME --move-to {}`",
-                                   describe_group(last.id), raw(last.id))};
+  const std::string why =
+      last.sensors == 0
+          ? fmt::format(
+                "{} has no sensors, so it waits out the lateness. Move one there with "
+                "`freezeframe sensors NAME --move-to {}`",
+                describe_group(last.id), raw(last.id))
+          : fmt::format(
+                "{} has no writer, so it waits out the lateness. Start the gateway of its "
+                "sensors, or run `freezeframe rebalance`",
+                describe_group(last.id));
+  return Holdup{.group = last.id, .kind = Holdup::Kind::empty, .why = why};
 }
 
 std::optional<Holdup> worst_holdup(const Dataset& dataset,

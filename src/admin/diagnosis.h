@@ -21,6 +21,7 @@ struct GroupDiagnosis {
   bool removed = false;
   std::size_t sensors = 0;
   std::string sensor_class;  // Empty for the directory.
+  bool has_writer = false;
 };
 
 struct ClassDiagnosis {

@@ -8,6 +8,7 @@
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
+#include "directory/rebalancing.h"
 #include "directory/timing.h"
 #include "history/shape.h"
 
@@ -218,8 +219,8 @@ Result<> Admin::await_ready(GroupId group) {
 Result<std::vector<MoveSensors::Move>> Admin::rebalance(const std::string& dataset) {
   TRY(learn_nodes());
   const CatalogPtr known = cached();
-  std::vector<MoveSensors::Move> moves =
-      TRY(directory::plan_rebalance(*known, *TRY(known->dataset(dataset))));
+  std::vector<MoveSensors::Move> moves = TRY(directory::plan_rebalance(
+      *known, *TRY(known->dataset(dataset)), directory::traffic_of(status())));
   TRY(move_within_classes(dataset, moves));
   return moves;
 }

@@ -1,29 +1,18 @@
 #include "directory/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "directory/group_loads.h"
 #include "directory/topology.h"
 
 namespace freezeframe::directory {
 namespace {
 
-using Loads = std::map<GroupId, std::uint64_t>;
 using ReplicaCounts = std::map<NodeId, std::size_t>;
-
-// Of the groups that may take sensors.
-Loads loads_of(const Catalog& catalog, const Dataset& dataset, std::string_view sensor_class) {
-  Loads loads;
-  for (const GroupId id : dataset.groups_in(sensor_class)) {
-    const Group* group = catalog.find(id);
-    if (group == nullptr || group->state != Group::State::ready || group->removed) continue;
-    const auto load = dataset.loads.find(id);
-    loads[id] = load == dataset.loads.end() ? 0 : load->second;
-  }
-  return loads;
-}
 
 // P10. A group of a slow class joins with every instant sealed, so for one lateness it would reject
 // records that the class's older groups take.
@@ -42,33 +31,85 @@ Loads without_new_groups(Loads loads, const Dataset& dataset, Instant now) {
   return loads;
 }
 
-std::uint64_t total_of(const Loads& loads) {
-  std::uint64_t total = 0;
-  for (const auto& [group, load] : loads) total += load;
-  return total;
-}
-
-bool is_steady(std::uint64_t load) { return load > 1; }
-
-GroupId lightest_of(const Loads& loads) {
-  return std::ranges::min_element(loads, {}, &Loads::value_type::second)->first;
-}
-
 // How far a group is filled before the next is begun. With no `dataset_rate` it is not an even
 // share of `total`, which creeps up with each writer and would spread each over every group.
 std::uint64_t fill_level(const Loads& loads, std::uint64_t total, double dataset_rate) {
   if (dataset_rate < 1) return loads.at(lightest_of(loads)) + group_load_default;
-  total = std::max(total, static_cast<std::uint64_t>(dataset_rate));
-  return (total + loads.size() - 1) / loads.size();
+  // Groups that are above the mean keep their loads, and the others share what is left.
+  std::vector<std::uint64_t> sorted;
+  for (const auto& [group, load] : loads) sorted.push_back(load);
+  std::ranges::sort(sorted);
+  for (; sorted.size() > 1 && sorted.back() <= total && sorted.back() > total / sorted.size();
+       sorted.pop_back()) {
+    total -= sorted.back();
+  }
+  return (total + sorted.size() - 1) / sorted.size();
 }
 
-// A group in which nothing reports steadily cannot seal early, so every picture waits out the whole
-// lateness there. While that is long and the dataset is light, each such group is given a share.
-// A heavy dataset is still filling its groups, and spreading it would only multiply the streams.
+// Groups over which a large writer's sensors are spread, until each has the same load.
+struct Share {
+  std::vector<GroupId> groups;
+  double level = 0;
+};
+
+// The writer takes as many vacant groups as bring it nearest to the load that those must have on
+// average, so that one writer's rounding is made up for by the next. Where too few are vacant, it
+// takes the fewest of the lightest that keep the level within `level_max`.
+Share share_for(const Loads& filled, std::uint64_t load, std::uint64_t total, double level_max,
+                std::optional<GroupId> begun) {
+  const auto is_vacant = [&](GroupId group) {
+    return group == begun || filled.at(group) <= total / filled.size() / 10;
+  };
+  std::vector<GroupId> groups;
+  std::size_t vacant = 0;
+  std::uint64_t for_vacant = total;
+  for (const auto& [group, has] : filled) {
+    groups.push_back(group);
+    vacant += is_vacant(group) ? 1 : 0;
+    for_vacant -= is_vacant(group) ? 0 : std::min(has, for_vacant);
+  }
+  std::ranges::stable_sort(
+      groups, {}, [&](GroupId group) { return std::pair(group != begun, filled.at(group)); });
+  const auto own = static_cast<double>(load + (begun ? filled.at(*begun) : 0));
+  const double fair = std::round(static_cast<double>(vacant) * own /
+                                 std::max(static_cast<double>(for_vacant), own));
+  Share share;
+  for (const GroupId group : groups) {
+    share.groups.push_back(group);
+    load += filled.at(group);
+    const auto count = static_cast<double>(share.groups.size());
+    share.level = static_cast<double>(load) / count;
+    if (count >= fair && share.level <= level_max) break;
+  }
+  return share;
+}
+
+std::vector<GroupId> deal_out(const Loads& filled, std::span<const std::uint64_t> loads,
+                              const Share& share) {
+  const auto room_in = [&](GroupId group) {
+    return std::max(share.level - static_cast<double>(filled.at(group)), 0.0);
+  };
+  std::vector<GroupId> placed;
+  placed.reserve(loads.size());
+  auto group = share.groups.begin();
+  double room = room_in(*group);
+  for (const std::uint64_t load : loads) {
+    const bool has_any = !placed.empty() || filled.at(*group) > 0;
+    if (has_any && room < static_cast<double>(load) / 2 && group + 1 != share.groups.end())
+      room += room_in(*++group);
+    room -= static_cast<double>(load);
+    placed.push_back(*group);
+  }
+  return placed;
+}
+
+// While the lateness is long and the dataset is light, each group with no steady sensor is given a
+// share. A heavy dataset is still filling its groups, and spreading it would only multiply the
+// streams.
 std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled,
                                      std::span<const std::uint64_t> loads, std::uint64_t total) {
   const auto steady = static_cast<std::size_t>(std::ranges::count_if(loads, is_steady));
-  if (steady == 0 || dataset.lateness_of(filled.begin()->first) <= DatasetHead().lateness ||
+  if (steady == 0 || !is_long(dataset.lateness_of(filled.begin()->first)) ||
       total >= group_load_default) {
     return {};
   }
@@ -81,26 +122,6 @@ std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled
     groups.insert(groups.end(), std::max(steady / filled.size(), 1UL), group);
   }
   return groups;
-}
-
-// Each group is filled to the mean before the next is begun, so that neighbours stay together.
-std::vector<MoveSensors::Move> empty_removed_groups(const Catalog& catalog, const Dataset& dataset,
-                                                    std::string_view sensor_class, Loads& loads) {
-  Loads all = dataset.loads;
-  std::erase_if(all,
-                [&](const auto& each) { return dataset.class_of(each.first) != sensor_class; });
-  const std::uint64_t mean = total_of(all) / loads.size();
-  std::vector<MoveSensors::Move> moves;
-  GroupId taker = lightest_of(loads);
-  for (const Sensor& sensor : dataset.sensors) {
-    const Group* group = catalog.find(sensor.group);
-    if (group == nullptr || !group->removed || group->sensor_class != sensor_class) continue;
-    const std::uint64_t load = sensor.retired ? 0 : sensor.timing.load();
-    if (loads[taker] + load / 2 >= mean) taker = lightest_of(loads);
-    loads[taker] += load;
-    moves.push_back({sensor.id, taker});
-  }
-  return moves;
 }
 
 ReplicaCounts count_replicas(const Catalog& catalog) {
@@ -175,14 +196,30 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
                                    std::span<const std::uint64_t> loads, double dataset_rate,
                                    const std::vector<GroupId>& beside,
                                    std::string_view sensor_class, const GatewayCounts& gateways,
-                                   Instant now) {
+                                   Instant now, OtherRequests others) {
   Loads filled = without_new_groups(loads_of(catalog, dataset, sensor_class), dataset, now);
   CHECK(!filled.empty(), "sensors are placed only in a class that has a ready group");
-  const std::uint64_t total = std::accumulate(loads.begin(), loads.end(), total_of(filled));
+  if (loads.empty()) return {};
+  const std::uint64_t to_place = std::accumulate(loads.begin(), loads.end(), std::uint64_t{0});
+  const std::uint64_t total = dataset_rate < 1
+                                  ? total_of(filled) + to_place
+                                  : std::max(total_of(filled) + to_place + others.later_load,
+                                             static_cast<std::uint64_t>(dataset_rate));
   const std::vector<GroupId> to_start =
       dataset_rate < 1 ? groups_to_start(dataset, filled, loads, total) : std::vector<GroupId>();
   for (const auto& [group, count] : gateways) {
     if (filled.contains(group)) filled[group] += count * gateway_load;
+  }
+  const double mean = static_cast<double>(total) / static_cast<double>(filled.size());
+  const auto whole_list = static_cast<double>(others.earlier_load + to_place + others.later_load);
+  if (dataset_rate >= 1 && whole_list * unevenness_max >= mean) {
+    const bool goes_on = others.earlier_load > 0 && !beside.empty() && filled.contains(beside[0]);
+    // Whole sensors may have left the groups of the earlier requests a little short.
+    const double slack = goes_on ? static_cast<double>(std::ranges::max(loads)) : 0;
+    return deal_out(
+        filled, loads,
+        share_for(filled, to_place + others.later_load, total, mean * unevenness_max + slack,
+                  goes_on ? std::optional(beside[0]) : std::nullopt));
   }
   std::size_t started = 0;
   std::uint64_t level = 0;
@@ -228,75 +265,6 @@ Result<std::vector<MoveSensors::Move>> plan_class_change(const Catalog& catalog,
   std::vector<MoveSensors::Move> moves;
   for (const GroupId group : place_sensors(catalog, dataset, loads, 0, {}, sensor_class))
     moves.push_back({sensors[moves.size()], group});
-  return moves;
-}
-
-Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured) {
-  dataset.loads.clear();
-  for (std::size_t id = 0; id < dataset.sensors.size(); ++id) {
-    Sensor& sensor = dataset.sensors.edit(id);
-    if (const auto rate = measured.find(sensor.id); rate != measured.end()) {
-      sensor.timing.rate = std::max(sensor.timing.rate, rate->second);
-    }
-    if (!sensor.retired) dataset.loads[sensor.group] += sensor.timing.load();
-  }
-  return dataset;
-}
-
-namespace {
-
-std::vector<MoveSensors::Move> even_out(const Catalog& catalog, const Dataset& dataset,
-                                        std::string_view sensor_class) {
-  Loads loads = loads_of(catalog, dataset, sensor_class);
-  if (loads.empty()) return {};  // The class is still being made.
-  std::vector<MoveSensors::Move> moves =
-      empty_removed_groups(catalog, dataset, sensor_class, loads);
-  const std::uint64_t mean = total_of(loads) / loads.size();
-  // Each move may cost a gateway one more stream, so a group that is nearly even gives nothing.
-  std::map<GroupId, std::uint64_t> givers;  // With the load that each keeps.
-  const bool one_is_starved = loads[lightest_of(loads)] < mean - mean / 10;
-  // A new group among many would get a sliver from each, and so a stream from every gateway, which
-  // is more batches than its nodes can take. So there a few neighbours give a tenth each.
-  const bool slivers =
-      std::ranges::all_of(loads, [&](const auto& each) { return each.second <= mean + mean / 10; });
-  for (const auto& [group, load] : loads) {
-    if (load <= (one_is_starved ? mean : mean + mean / 10)) continue;
-    givers[group] = slivers ? load - mean / 10 : mean;
-  }
-  std::vector<const Sensor*> movable;
-  for (const Sensor& sensor : dataset.sensors) {
-    if (!sensor.retired && givers.contains(sensor.group)) movable.push_back(&sensor);
-  }
-  // The busiest first, for the fewest moves. Equals stay in id order, so neighbours stay together.
-  std::ranges::stable_sort(movable, std::greater(),
-                           [](const Sensor* sensor) { return sensor->timing.load(); });
-  GroupId taker = lightest_of(loads);
-  for (const Sensor* sensor : movable) {
-    const std::uint64_t load = sensor->timing.load();
-    std::uint64_t& from = loads[sensor->group];
-    if (from < givers[sensor->group] + load / 2 + 1) continue;
-    if (loads[taker] + load / 2 >= mean) {
-      taker = lightest_of(loads);
-      if (slivers && (givers.contains(taker) || loads[taker] >= mean - mean / 10)) break;
-    }
-    if (loads[taker] + load >= from) continue;
-    from -= load;
-    loads[taker] += load;
-    moves.push_back({sensor->id, taker});
-  }
-  return moves;
-}
-
-}  // namespace
-
-Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
-                                                      const Dataset& dataset) {
-  if (dataset.archive || dataset.state != Dataset::State::open) {
-    return fail(ErrorCode::invalid, "'{}' is not an open live dataset", dataset.name);
-  }
-  std::vector<MoveSensors::Move> moves;
-  for (const LatenessClass& each : dataset.all_classes())
-    std::ranges::copy(even_out(catalog, dataset, each.name), std::back_inserter(moves));
   return moves;
 }
 

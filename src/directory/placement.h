@@ -21,14 +21,21 @@ constexpr std::uint64_t gateway_load = group_load_default / 100;
 using GatewayCounts = std::map<GroupId, std::size_t>;
 GatewayCounts count_gateways(const Dataset& dataset);
 
+struct OtherRequests {  // As in RegisterSensors.
+  std::uint64_t earlier_load = 0;
+  std::uint64_t later_load = 0;
+};
+
 // A group for each of one writer's new sensors, given their loads. Each group is filled before the
-// next is begun, so ids are contiguous, and streams number about groups plus writers.
+// next is begun, so ids are contiguous, and streams number about groups plus writers. Given the
+// `dataset_rate`, a writer with about a group's load or more gets whole groups, while any are left.
 // `dataset_rate` and `beside` are as in RegisterSensors. The class must take sensors.
 std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& dataset,
                                    std::span<const std::uint64_t> loads, double dataset_rate,
                                    const std::vector<GroupId>& beside,
                                    std::string_view sensor_class = default_class,
-                                   const GatewayCounts& gateways = {}, Instant now = end_of_time);
+                                   const GatewayCounts& gateways = {}, Instant now = end_of_time,
+                                   OtherRequests others = {});
 
 // Fails unless the dataset has that class, and one of its groups is ready.
 Result<> check_takes_sensors(const Catalog& catalog, const Dataset& dataset,
@@ -39,14 +46,6 @@ Result<std::vector<MoveSensors::Move>> plan_class_change(const Catalog& catalog,
                                                          const Dataset& dataset,
                                                          std::vector<SensorId> sensors,
                                                          std::string_view sensor_class);
-
-// The dataset as if each sensor's nominal rate were at least the one measured.
-Dataset with_rates(Dataset dataset, const std::map<SensorId, double>& measured);
-
-// Few moves that bring the loads of each class's groups as close to even as whole sensors allow.
-// They leave no sensor in a removed group.
-Result<std::vector<MoveSensors::Move>> plan_rebalance(const Catalog& catalog,
-                                                      const Dataset& dataset);
 
 // Whether it is of a live dataset, and takes records.
 bool is_live(const Catalog& catalog, const Group& group);

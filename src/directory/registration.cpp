@@ -50,8 +50,9 @@ Result<std::vector<GroupId>> place(const Catalog& catalog, const Dataset& datase
     std::vector<std::uint64_t> loads;
     for (const std::size_t i : places) loads.push_back(specs[i]->timing.load());
     auto next = places.begin();
-    for (const GroupId group : place_sensors(catalog, dataset, loads, change.dataset_rate,
-                                             change.beside, sensor_class, gateways, now))
+    for (const GroupId group :
+         place_sensors(catalog, dataset, loads, change.dataset_rate, change.beside, sensor_class,
+                       gateways, now, {change.earlier_load, change.later_load}))
       groups[*next++] = group;
   }
   return groups;
@@ -151,6 +152,8 @@ Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset
       !sane) {
     return fail(ErrorCode::invalid, "the dataset's rate cannot be {}", change.dataset_rate);
   }
+  if (static_cast<double>(std::max(change.earlier_load, change.later_load)) > dataset_rate_max)
+    return fail(ErrorCode::invalid, "the rates of these sensors add up to too much");
   TRY(check_names_stand(dataset, change));
   Edits edits;
   std::unordered_set<std::string_view> seen;

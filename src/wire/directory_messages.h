@@ -82,6 +82,10 @@ struct RegisterSensors {
   // The `settings_version` by which the asker chose these names. It is refused as unavailable if a
   // sensor has since been renamed from or to one of them.
   std::optional<std::uint64_t> names_version;
+  // A long list is sent in several requests. These are the loads of the sensors that the earlier
+  // and the later ones place, if all are of one class.
+  std::uint64_t earlier_load = 0;
+  std::uint64_t later_load = 0;
 };
 
 struct RenameSensor {

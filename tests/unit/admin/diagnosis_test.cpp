@@ -184,6 +184,12 @@ TEST_F(Diagnose, NamesAGroupWithNoSensorsThatUsesUpALongLateness) {
   set_lag(1ms);
   EXPECT_EQ(diagnosis().held_by.value().group, empty);
   EXPECT_THAT(diagnosis().held_by.value().why, HasSubstr("group 1 has no sensors"));
+
+  catalog.datasets["live"].sensors.push_back({.name = "out-of-service", .group = empty});
+  survey.catalog = std::make_shared<Catalog>(catalog);
+  EXPECT_FALSE(diagnosis().held_by) << "its writer is within the lateness";
+  for (auto& [node, each] : survey.status[empty]) each.config->streams[0].slot = clock_slot;
+  EXPECT_THAT(diagnosis().held_by.value().why, HasSubstr("group 1 has no writer"));
 }
 
 TEST_F(Diagnose, NamesTheMemberThatLacksWhatAnotherHolds) {

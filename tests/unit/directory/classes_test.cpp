@@ -3,6 +3,7 @@
 
 #include "catalog_rig.h"
 #include "directory/labels.h"
+#include "directory/rebalancing.h"
 #include "simulated_directory.h"
 
 namespace freezeframe::directory {

@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <numeric>
+#include <random>
 
 #include "catalog_rig.h"
 #include "directory/health.h"
+#include "directory/rebalancing.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -76,8 +79,86 @@ TEST(Placement, UnevenWritersTakeAboutGroupsPlusWritersStreams) {
     rate += 1000 * static_cast<double>(counts.back());
   }
   const Spread spread = register_writers(100, counts, rate);
-  EXPECT_LE(spread.streams, 120U);
-  EXPECT_LT(spread.heaviest, 1.01);
+  EXPECT_LE(spread.streams, 110U);
+  EXPECT_LT(spread.heaviest, 1.23);
+}
+
+// Each list goes in requests of `at_once` sensors, as a long one does. With `one_asker`, each
+// writer's first request names the group of the writer before it.
+void register_in_parts(CatalogRig& rig, const std::vector<std::size_t>& counts, std::size_t at_once,
+                       bool one_asker = false) {
+  constexpr std::uint64_t rate = 1000;
+  const auto total = static_cast<double>(rate * std::reduce(counts.begin(), counts.end()));
+  std::vector<GroupId> beside;
+  for (std::size_t writer = 0; writer < counts.size(); ++writer) {
+    const auto specs = make_specs(fmt::format("g{}", writer), counts[writer], rate);
+    if (!one_asker) beside.clear();
+    for (std::span<const SensorSpec> rest = specs; !rest.empty();) {
+      const auto some = rest.first(std::min(at_once, rest.size()));
+      ASSERT_TRUE(rig.change(RegisterSensors{.dataset = "live",
+                                             .sensors{some.begin(), some.end()},
+                                             .dataset_rate = total,
+                                             .beside = beside,
+                                             .earlier_load = rate * (specs.size() - rest.size()),
+                                             .later_load = rate * (rest.size() - some.size())}));
+      beside = {rig.live().sensors.back().group};
+      rest = rest.subspan(some.size());
+    }
+  }
+}
+
+// Each writer's sensors all report.
+Traffic traffic_in(const Dataset& dataset) {
+  Traffic traffic;
+  for (const Sensor& sensor : dataset.sensors) {
+    traffic.writers[sensor.group].insert(static_cast<Slot>(std::stoul(sensor.name.substr(1))));
+    traffic.heard.insert(sensor.id);
+  }
+  return traffic;
+}
+
+// Forty of them, from under two groups' load to over five, for a hundred groups.
+std::vector<std::size_t> skewed_gateways() {
+  std::vector<std::size_t> counts;
+  for (int rank = 1; rank <= 40; ++rank) counts.push_back(std::lround(2200 * std::pow(rank, -0.3)));
+  return counts;
+}
+
+TEST(Placement, LargeGatewaysGetWholeGroupsHoweverTheirListsAreSplit) {
+  for (const std::size_t at_once : {3000, 777, 150}) {
+    CatalogRig rig(100, 0);
+    register_in_parts(rig, skewed_gateways(), at_once, true);
+    const Spread spread = spread_of(rig.live());
+    EXPECT_EQ(spread.streams, 100U) << at_once;
+    EXPECT_EQ(rig.live().loads.size(), 100U);
+    EXPECT_LT(spread.heaviest, 1.24);
+    EXPECT_TRUE(plan_rebalance(rig.catalog, rig.live(), traffic_in(rig.live()))->empty());
+    EXPECT_TRUE(plan_rebalance(rig.catalog, rig.live())->empty()) << "with the gateways down";
+  }
+}
+
+TEST(Placement, LoadsAreBoundedForAnySizesAndOrder) {
+  for (unsigned seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const std::uint32_t groups = 1 + random() % 16;
+    const std::size_t least = 1 + random() % 130;
+    const std::size_t range = seed % 3 == 0 ? 1 : 1 + random() % 250;
+    std::vector<std::size_t> counts;
+    for (std::size_t total = 0; total < 50UL * groups; total += counts.back())
+      counts.push_back(least + random() % range);
+    CatalogRig rig(groups, 0);
+    register_in_parts(rig, counts, 10 + random() % 200, seed % 2 == 0);
+    const Spread spread = spread_of(rig.live());
+    EXPECT_LE(spread.heaviest, 1.225 + 2.0 / 50);  // And two sensors.
+    EXPECT_LE(spread.streams, groups + 2 * counts.size());
+    EXPECT_EQ(rig.live().loads.size(), groups) << "a group is left empty";
+  }
+}
+
+TEST(Placement, ARateThatWasUnderstatedStillSpreadsALargeWriter) {
+  const Spread spread = register_writers(4, {400, 400, 400}, 400'000);
+  EXPECT_LT(spread.heaviest, 1.23);
 }
 
 TEST(Placement, WritersPastTheDefaultLoadStillUseFewGroups) {
@@ -179,6 +260,69 @@ TEST(Rebalance, SpreadsSensorsThatHaveBecomeHot) {
   EXPECT_LE(moves.size(), 6U);
   ASSERT_TRUE(rig.change(MoveSensors{"live", moves}));
   EXPECT_LT(spread_of(with_rates(rig.live(), measured)).heaviest, 1.05);
+}
+
+TEST(Rebalance, ANewGroupLeavesMostWholeGroupsAsTheyAre) {
+  CatalogRig rig(100, 3);
+  register_in_parts(rig, skewed_gateways(), 3000);
+  ASSERT_TRUE(
+      rig.change(AddGroup{"live", choose_rosters(rig.catalog, spares_of(rig.catalog), 1)[0]}));
+  rig.form();
+  const auto plan = [&] {
+    return *plan_rebalance(rig.catalog, rig.live(), traffic_in(rig.live()));
+  };
+  const auto moves = plan();
+  for (const MoveSensors::Move& move : moves) EXPECT_EQ(move.to, GroupId{100});
+  ASSERT_TRUE(rig.change(MoveSensors{"live", moves}));
+  EXPECT_LE(spread_of(rig.live()).streams, 110U);
+  EXPECT_GE(rig.live().loads.at(GroupId{100}), 350'000U);
+  EXPECT_TRUE(plan().empty());
+}
+
+TEST(Rebalance, EvensOutWhereThatAddsNoStream) {
+  CatalogRig rig(2, 0);
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("g1", 60, 1000)}));
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("g2", 40, 1000)}));
+  const auto moves_with = [&](const std::set<Slot>& first, const std::set<Slot>& second) {
+    const Traffic traffic{{{GroupId{0}, first}, {GroupId{1}, second}}};
+    return plan_rebalance(rig.catalog, rig.live(), traffic)->size();
+  };
+  EXPECT_EQ(moves_with({Slot{1}}, {Slot{2}}), 0U);
+  EXPECT_EQ(moves_with({Slot{1}}, {Slot{1}}), 10U);
+  EXPECT_EQ(moves_with({Slot{1}, Slot{2}}, {Slot{1}, Slot{2}}), 10U);
+}
+
+TEST(Rebalance, LeavesNoGroupWithOnlySilentSensors) {
+  CatalogRig rig(1, 3);
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("g1", 4, 30)}));
+  const Traffic traffic = traffic_in(rig.live());
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("silent", 1, 100)}));
+  EXPECT_TRUE(check_can_keep_busy(rig.catalog, rig.live(), default_class, 3, traffic));
+  EXPECT_THAT(
+      check_can_keep_busy(rig.catalog, rig.live(), default_class, 4, traffic).error().message,
+      HasSubstr("only 4 of its sensors"));
+  ASSERT_TRUE(
+      rig.change(AddGroup{"live", choose_rosters(rig.catalog, spares_of(rig.catalog), 1)[0]}));
+  rig.form();
+  ASSERT_TRUE(rig.change(MoveSensors{"live", *plan_rebalance(rig.catalog, rig.live(), traffic)}));
+  std::set<GroupId> written;
+  for (const SensorId id : traffic.heard) written.insert(rig.live().find(id)->group);
+  EXPECT_EQ(written.size(), 2U);
+  EXPECT_TRUE(plan_rebalance(rig.catalog, rig.live(), traffic)->empty());
+}
+
+TEST(Rebalance, GivesAWriterToAGroupThatWaitsOutALongLateness) {
+  using namespace std::chrono_literals;
+  CatalogRig rig(2, 0);
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("g1", 4, 30)}));
+  const Traffic traffic = traffic_in(rig.live());
+  ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("silent", 4, 30)}));
+  EXPECT_TRUE(plan_rebalance(rig.catalog, rig.live(), traffic)->empty());
+  ASSERT_TRUE(rig.change(RaiseLateness{"live", 100ms}));
+  const auto moves = *plan_rebalance(rig.catalog, rig.live(), traffic);
+  ASSERT_EQ(moves.size(), 1U);
+  EXPECT_TRUE(traffic.heard.contains(moves[0].sensor));
+  EXPECT_EQ(moves[0].to, GroupId{1});
 }
 
 ReplicaStatus replica_in(ReplicaStatus::Role role) { return {.role = role, .config = Config{}}; }
