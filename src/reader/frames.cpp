@@ -1,5 +1,9 @@
 #include "reader/frames.h"
 
+#include <numeric>
+
+#include "base/check.h"
+
 namespace freezeframe::reads {
 namespace {
 
@@ -9,24 +13,42 @@ std::size_t spares_max(std::size_t lent) { return std::max(few, 4 * lent); }
 
 }  // namespace
 
-ShapePtr Frames::shape() {
+struct Frames::GiveBack {
+  void operator()(Records* records) const {
+    Frame returned{shape, std::unique_ptr<Records>(records)};
+    if (const auto frames = owner.lock()) frames->take_back(std::move(returned));
+  }
+
+  std::weak_ptr<Frames> owner;
+  ShapePtr shape;
+};
+
+ShapePtr Frames::shape_near(Instant at) {
   const std::lock_guard lock(mutex_);
-  return shape_;
+  const Instant halfway{Duration{
+      std::midpoint(older_.at.time_since_epoch().count(), latest_.at.time_since_epoch().count())}};
+  return older_.shape && at < halfway ? older_.shape : latest_.shape;
 }
 
-void Frames::set_shape(ShapePtr shape) {
+void Frames::set_shape(ShapePtr shape, Instant at) {
   const std::lock_guard lock(mutex_);
-  shape_ = std::move(shape);
+  // No instant could follow the end of time.
+  if (at == end_of_time) at = latest_.at;
+  Found& found = at >= latest_.at ? latest_ : older_;
+  found.shape.swap(shape);
+  found.at = at;
 }
 
 std::shared_ptr<Records> Frames::borrow(const ShapePtr& shape) {
   Frame frame = take_spare();
   if (shape && frame.shape != shape) shape->prepare(*frame.records);
-  const auto give_back = [owner = weak_from_this(), shape](Records* records) {
-    Frame returned{shape, std::unique_ptr<Records>(records)};
-    if (const auto frames = owner.lock()) frames->take_back(std::move(returned));
-  };
-  return {frame.records.release(), give_back};
+  return {frame.records.release(), GiveBack{weak_from_this(), shape}};
+}
+
+void Frames::relabel(const std::shared_ptr<Records>& table, ShapePtr shape) {
+  auto* give_back = std::get_deleter<GiveBack>(table);
+  CHECK(give_back != nullptr, "only a borrowed table is relabelled");
+  give_back->shape = std::move(shape);
 }
 
 bool Frames::exhausted() {

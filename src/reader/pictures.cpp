@@ -36,11 +36,12 @@ bool is_of_a_series(const PictureQuery& query, const ReadTerms& terms) {
 
 class Pictures::Assembly final : public Receiver, public std::enable_shared_from_this<Assembly> {
  public:
-  Assembly(Dispatcher& dispatcher, std::shared_ptr<Frames> frames, bool full, Done done,
-           std::function<void()> gathered)
+  Assembly(Dispatcher& dispatcher, std::shared_ptr<Frames> frames, const PictureQuery& query,
+           Done done, std::function<void()> gathered)
       : dispatcher_(dispatcher),
         frames_(std::move(frames)),
-        full_(full),
+        at_(query.at),
+        full_(!query.sensors),
         done_(std::move(done)),
         gathered_(std::move(gathered)) {
     ++frames_->in_flight;
@@ -51,24 +52,28 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
     frames_->filling_early -= early_ ? 1 : 0;
   }
 
-  void offer_to(std::shared_ptr<LastPicture> last, Instant at, Bytes asked) {
+  void offer_to(std::shared_ptr<LastPicture> last, Bytes asked) {
     last_ = std::move(last);
-    kept_ = {at, std::move(asked)};
+    kept_ = {at_, std::move(asked)};
   }
 
   void begin(const Parts& parts) override {
-    guess(parts);
+    guess_.reset();
+    picture_.reset();
+    placed_.assign(parts.size(), 0);
+    decoded_.clear();
+    decoded_.resize(parts.size());
     first_part_ = std::make_unique<std::once_flag>();
   }
 
   Result<> take(std::size_t part, const Answer& answer) override {
-    if (!guess_) return {};
+    if (!full_) return {};
     std::call_once(*first_part_, [this] {
       // Finding new memory here overlaps the wait for the other parts, but delays other pictures.
       const bool would_delay = frames_->in_flight > few_in_flight && frames_->exhausted();
       if (would_delay || (!early_ && frames_->filling_early >= early_frames_max)) return;
-      frames_->filling_early += std::exchange(early_, true) ? 0 : 1;
-      picture_ = frames_->borrow(guess_);
+      guess();
+      if (picture_) frames_->filling_early += std::exchange(early_, true) ? 0 : 1;
     });
     return picture_ ? place(part, answer) : Result<>();
   }
@@ -92,11 +97,12 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
     done_(std::move(picture));
   }
 
-  void guess(const Parts& parts) {
-    const ShapePtr last = full_ ? frames_->shape() : nullptr;
-    guess_ = last && last->parts() == parts.size() ? last : nullptr;
-    placed_.assign(parts.size(), 0);
-    picture_.reset();
+  // As late as can be, since a read may be asked long before its instant.
+  void guess() {
+    ShapePtr shape = full_ ? frames_->shape_near(at_) : nullptr;
+    if (!shape || shape->parts() != placed_.size()) return;
+    guess_ = std::move(shape);
+    picture_ = frames_->borrow(guess_);
   }
 
   bool all_placed() const { return std::ranges::count(placed_, 0) == 0; }
@@ -107,40 +113,23 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
     if (guess_->fits(part, decoded)) {
       guess_->place(part, decoded, *picture_);
       placed_[part] = 1;
+    } else {
+      decoded_[part] = std::make_unique<Records>(decoded);
     }
     return {};
   }
 
   Result<std::shared_ptr<const Records>> assemble(const Parts& parts) {
-    // Another picture may have found the new shape meanwhile.
-    if (!all_placed() && full_ && guess_ != frames_->shape()) guess(parts);
-    if (guess_ && TRY(guessed_right(parts))) return std::move(picture_);
-    if (guess_) RARE_PATH("read: a picture of a new shape");
-
-    std::vector<Records> decoded(parts.size());
-    for (std::size_t part = 0; part < parts.size(); ++part) {
-      TRY(decode_picture(parts[part].answer, decoded[part]));
+    if (!picture_) {
+      guess();
+      for (std::size_t part = 0; picture_ && part < parts.size(); ++part)
+        TRY(place(part, parts[part].answer));
     }
-    const auto shape = std::make_shared<const PictureShape>(decoded);
-    picture_.reset();
-    if (full_) {
-      frames_->set_shape(shape);
-      picture_ = frames_->borrow(shape);
-    } else {
-      picture_ = std::make_shared<Records>();
-      shape->prepare(*picture_);
-    }
-    for (std::size_t part = 0; part < parts.size(); ++part) {
-      shape->place(part, decoded[part], *picture_);
-    }
+    if (!picture_ || !TRY(guessed_right(parts))) TRY(find_shape(parts));
     return std::move(picture_);
   }
 
   Result<bool> guessed_right(const Parts& parts) {
-    if (!picture_) {
-      picture_ = frames_->borrow(guess_);
-      for (std::size_t part = 0; part < parts.size(); ++part) TRY(place(part, parts[part].answer));
-    }
     if (!all_placed()) return false;
     thread_local Records decoded;
     for (std::size_t part = 0; part < parts.size(); ++part) {
@@ -151,8 +140,64 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
     return true;
   }
 
+  // Decodes the parts that are not placed, and shares the other outlines with the guess.
+  Result<std::vector<PictureShape::OutlinePtr>> outlines_of(const Parts& parts) {
+    std::vector<PictureShape::OutlinePtr> outlines;
+    outlines.reserve(parts.size());
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      if (placed_[part] != 0) {
+        outlines.push_back(guess_->outline(part));
+        continue;
+      }
+      if (!decoded_[part]) {
+        decoded_[part] = std::make_unique<Records>();
+        TRY(decode_picture(parts[part].answer, *decoded_[part]));
+      }
+      const std::vector<SensorId>& sensors = decoded_[part]->sensor;
+      if (std::ranges::adjacent_find(sensors, std::greater_equal()) != sensors.end())
+        return malformed(parts[part].answer);
+      outlines.push_back(std::make_shared<const PictureShape::Outline>(*decoded_[part]));
+    }
+    return outlines;
+  }
+
+  // Completes the picture in the shape that its parts really have.
+  Result<> find_shape(const Parts& parts) {
+    const auto records_of = [&](std::size_t part) -> const Records& {
+      if (!decoded_[part]) {
+        decoded_[part] = std::make_unique<Records>();
+        const Result<> again = decode_picture(parts[part].answer, *decoded_[part]);
+        CHECK(again.has_value(), "a part that is placed has been decoded before");
+      }
+      return *decoded_[part];
+    };
+    auto outlines = TRY(outlines_of(parts));
+    const auto shape = std::make_shared<const PictureShape>(std::move(outlines), records_of);
+    if (full_) frames_->set_shape(shape, at_);
+    std::vector<bool> kept(parts.size());
+    if (picture_) {
+      RARE_PATH("read: a picture of a new shape");
+      for (std::size_t part = 0; part < parts.size(); ++part)
+        kept[part] =
+            placed_[part] != 0 && !guess_->has_outdated(part) && !shape->has_outdated(part);
+      shape->reshape(*guess_, kept, *picture_);
+      Frames::relabel(picture_, shape);
+    } else if (full_) {
+      picture_ = frames_->borrow(shape);
+    } else {
+      picture_ = std::make_shared<Records>();
+      shape->prepare(*picture_);
+    }
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      if (!kept[part]) shape->place(part, records_of(part), *picture_);
+    }
+    decoded_.clear();
+    return {};
+  }
+
   Dispatcher& dispatcher_;
   std::shared_ptr<Frames> frames_;
+  Instant at_;
   bool full_;  // Selections differ from read to read, so they have no shape to guess.
   Done done_;
   std::function<void()> gathered_;
@@ -163,8 +208,9 @@ class Pictures::Assembly final : public Receiver, public std::enable_shared_from
   ShapePtr guess_;
   std::unique_ptr<std::once_flag> first_part_;
   bool early_ = false;
-  std::shared_ptr<Records> picture_;
+  std::shared_ptr<Records> picture_;  // Null until there is a guess, and then in its shape.
   std::vector<std::uint8_t> placed_;  // Not bits, since parts arrive side by side.
+  std::vector<std::unique_ptr<Records>> decoded_;  // Of parts that `find_shape` needs.
 };
 
 // Receives the records stamped since an earlier picture.
@@ -239,10 +285,9 @@ void Pictures::read(PictureQuery query, const ReadTerms& terms, Done done,
 
 void Pictures::read_whole(PictureQuery query, const ReadTerms& terms, Done done,
                           std::function<void()> gathered) {
-  auto assembly = std::make_shared<Assembly>(gatherer_.dispatcher(), frames_, !query.sensors,
+  auto assembly = std::make_shared<Assembly>(gatherer_.dispatcher(), frames_, query,
                                              std::move(done), std::move(gathered));
-  if (is_of_a_series(query, terms))
-    assembly->offer_to(last_, query.at, LastPicture::form_of(query, terms));
+  if (is_of_a_series(query, terms)) assembly->offer_to(last_, LastPicture::form_of(query, terms));
   gatherer_.gather(std::move(query), terms, std::move(assembly));
 }
 

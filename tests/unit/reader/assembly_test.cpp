@@ -46,6 +46,66 @@ TEST(Assembly, PicturesAreRightWhetherOrNotTheLastOnesShapeFits) {
   }
 }
 
+// Sensors that start at any time, in runs or in turns. Some move, move back, or change their width.
+void fill_with_changes(FakeCluster& cluster, std::uint32_t groups, std::mt19937& random) {
+  const std::uint32_t run_length = 1 + random() % 12;
+  const std::uint32_t moves_in = 20 << random() % 7;
+  for (std::uint32_t sensor = 0; sensor < 60; ++sensor) {
+    std::uint32_t group = sensor / run_length % groups;
+    std::size_t channels = random() % 4;
+    for (std::uint64_t tick = random() % 2 == 0 ? 0 : random() % 40; tick < 40;
+         tick += 1 + random() % 6) {
+      if (random() % moves_in == 0) group = random() % groups;
+      if (random() % 100 == 0) channels = random() % 4;
+      cluster.add(group, sensor, 100 * tick + sensor, early + tick * 1ms + sensor * 1us, channels);
+    }
+  }
+}
+
+auto columns_of(const Records& table) {
+  return std::tie(table.sensor, table.session, table.seq, table.stamp, table.logical, table.time,
+                  table.flags, table.layout, table.offset, table.values, table.layouts);
+}
+
+TEST(Assembly, APictureWithRowsSplicedInEqualsOneThatIsBuiltFromNothing) {
+  for (unsigned seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const std::uint32_t groups = 1 + seed % 8;
+    FakeCluster cluster(groups);
+    fill_with_changes(cluster, groups, random);
+    std::deque<std::shared_ptr<const Records>> held;  // So that tables of any shape come back.
+    for (Instant live = early; live < early + 41ms; live += 700us) {
+      const Instant at = random() % 4 == 0 ? Instant(early + random() % 41 * 1ms) : live;
+      held.push_back(cluster.picture({at}, cluster.within(0s)).value());
+      ASSERT_EQ(encoded(*held.back()), cluster.expected_picture({at}));
+
+      Pictures fresh(cluster.reader().gatherer());
+      std::optional<Result<std::shared_ptr<const Records>>> built;
+      fresh.read({at}, cluster.within(0s), [&](auto picture) { built = std::move(picture); });
+      ASSERT_TRUE(columns_of(*held.back()) == columns_of(*cluster.await(built).value()));
+      while (held.size() > random() % 5) held.pop_front();
+    }
+  }
+}
+
+TEST(Assembly, AFirstRecordOrAnOlderInstantLeavesTheOtherPartsAsTheyAre) {
+  FakeCluster cluster(4);  // The last group stays empty.
+  for (std::uint32_t sensor = 0; sensor < 9; ++sensor)
+    cluster.add(sensor / 3, sensor, 1, sensor == 4 ? early + 1ms : early);
+  Frames& frames = cluster.reader().pictures().frames();
+  expect_picture(cluster, {early});
+  const ShapePtr before = frames.shape_near(early);
+  expect_picture(cluster, {early + 1ms});
+  const ShapePtr after = frames.shape_near(early + 1ms);
+  EXPECT_EQ(after->outline(0), before->outline(0));
+  EXPECT_NE(after->outline(1), before->outline(1));
+  EXPECT_EQ(after->outline(2), before->outline(2));
+  expect_picture(cluster, {early});
+  expect_picture(cluster, {early + 2ms});
+  EXPECT_EQ(frames.shape_near(early + 2ms), after);
+}
+
 TEST(Assembly, APictureKeepsItsBytesWhileOthersReuseMemory) {
   std::mt19937 random(1);
   FakeCluster cluster(3);

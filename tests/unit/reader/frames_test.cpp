@@ -5,6 +5,10 @@
 namespace freezeframe::reads {
 namespace {
 
+ShapePtr make_shape() {
+  return std::make_shared<const PictureShape>(std::vector<PictureShape::OutlinePtr>(), nullptr);
+}
+
 class FramesTest : public testing::Test {
  protected:
   void hold(std::size_t count) {
@@ -12,10 +16,27 @@ class FramesTest : public testing::Test {
     held.resize(count);
   }
 
-  ShapePtr shape = std::make_shared<const PictureShape>(std::span<const Records>());
+  ShapePtr shape = make_shape();
   std::shared_ptr<Frames> frames = std::make_shared<Frames>();
   std::vector<std::shared_ptr<Records>> held;
 };
+
+TEST_F(FramesTest, NoOlderInstantReplacesTheLatestShape) {
+  using namespace std::chrono_literals;
+  constexpr Instant now{1000h};
+  frames->set_shape(shape, now);
+  EXPECT_EQ(frames->shape_near(now - 1h), shape);
+  const ShapePtr older = make_shape();
+  frames->set_shape(older, now - 1h);
+  EXPECT_EQ(frames->shape_near(now + 1ms), shape);
+  EXPECT_EQ(frames->shape_near(now - 1ms), shape);
+  EXPECT_EQ(frames->shape_near(now - 59min), older);
+
+  frames->set_shape(make_shape(), end_of_time);
+  frames->set_shape(shape, now + 1s);
+  EXPECT_EQ(frames->shape_near(end_of_time), shape);
+  EXPECT_EQ(frames->shape_near(beginning_of_time), older);
+}
 
 TEST_F(FramesTest, TablesThatComeBackInABurstAreUsedAgain) {
   hold(100);
