@@ -26,6 +26,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Placing sensors](placement.md) | Which group gets a sensor? | A gateway fills one group before the next, so streams stay few. |
 | [A crash is no lost disk](a-crash-is-no-lost-disk.md) | When may a crashed replica be trusted? | When its disk has all that it noted in memory that outlives the process. |
 | [A straggler by proxy](a-straggler-by-proxy.md) | Can a straggler be passed with no round trip? | Yes, by one asker that holds two proxies, if two replicas also send the data. |
+| [What a forced recovery gives up](what-a-forced-recovery-gives-up.md) | How does a forced recovery change no answer? | Its config lists the span that it cannot vouch for, and the group refuses that for ever. |
+| [Dropping the programs before 0.8.0](programs-before-0.8.0.md) | How is an older program told from 0.8.0? | By a field that only 0.8.0 sends. One feature level replaces the flags. |
 
 ## Gateways
 
@@ -48,6 +50,9 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Catching up](catching-up.md) | Why did a busy cluster stay behind? | Eight loops made being behind dearer, such as starved learners and tiny batches. |
 | [Runs in the gateway](runs-in-the-gateway.md) | Does finding streaks as records come make a gateway cheap? | It gains 2 to 10%. |
 | [Many gateways](many-gateways.md) | How do hundreds of gateways share a group? | They seal ahead, and share short acks. |
+| [A link of finite width](a-link-of-finite-width.md) | Why did one blip stall a narrow link for good? | Repeats kept it full. Now only a reported gap is sent again, and the window follows the acks. |
+| [Shares of the spool and buffer](shares-of-the-spool.md) | How does a stuck group spare the others? | Each group has a reserve, and may take four fifths of the common room that is left. |
+| [A time needs an independent clock](a-time-needs-an-independent-clock.md) | When is a record's time good? | When a clock that did not make it bears it out. Otherwise the record waits, or is marked. |
 
 ## Devices and files
 
@@ -82,6 +87,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Storing waveforms](storing-waveforms.md) | How do sampled values come to 15 bits? | Counts get a linear prediction, and longer runs. |
 | [Dealing runs into a page](dealing-runs-into-a-page.md) | What does a range from blocks cost? | A quarter less than it did, and still far more than the goal. |
 | [Rollups](rollups.md) | What is left of records that have expired? | Each step's totals, made from blocks as they expire. |
+| [Branches of a tier](branches-of-a-tier.md) | How is a clone told from a restart? | It is not. Each begins a branch, and deletion waits for an operator. |
 
 ## Reading
 
@@ -105,6 +111,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Credentials for some sensors](credentials-for-some-sensors.md) | Where is a guest kept to its sensors? | In `serve`. Nodes refuse its credential. |
 | [Pictures of slow sensors](pictures-of-slow-sensors.md) | What does a picture of a million sensors cost? | What has changed since the reader's last. |
 | [A rush of analysts](a-rush-of-analysts.md) | How are 200 scans served? | A few at a time. |
+| [A class is its sensors](a-class-is-its-sensors.md) | Which records does a read of a class have? | Those of the sensors that are in it at its instant, wherever they lie. |
 
 ## Operations
 

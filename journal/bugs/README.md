@@ -21,6 +21,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A backup took a replica's word for what its group has](backup-from-a-replica-that-lacks.md)
 - [A backup took the files of another life for its own](backup-of-another-life.md)
 - [A band was always true, and a limit meant two things](a-band-was-always-true.md)
+- [A blip stalled a narrow link for good](a-blip-stalled-a-narrow-link-for-good.md)
 - [A bundle's count could be any number](a-bundles-count-could-be-any-number.md)
 - [A burst of late records held the seal](a-burst-of-late-records-held-the-seal.md)
 - [A burst that ended in an untimed record told no time](a-burst-that-ended-untimed-told-no-time.md)
@@ -93,6 +94,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A firing that the directory had lost was not found again](a-lost-firing-was-not-found-again.md)
 - [A firing was listed under its sensor's later name](a-firing-took-a-later-name.md)
 - [A first record was cut with no notice in HTTP and Python](a-cut-first-record-had-no-notice.md)
+- [A forced recovery changed final pictures](a-forced-recovery-changed-final-pictures.md)
 - [A forked child hung on a notice](a-child-hung-on-a-notice.md)
 - [A former class stopped a sensor's present one](a-former-class-stopped-a-sensors-present-one.md)
 - [A former self pushed its successor out](a-former-self-pushed-its-successor-out.md)
@@ -132,6 +134,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A guest saw a device's address in an archive](a-guest-saw-an-address-in-an-archive.md)
 - [A guest was told that it had no sensor while the directory was down](a-guest-had-no-sensors-while-the-directory-was-down.md)
 - [A guest was told too much, and too little](a-guest-was-told-too-much.md)
+- [A heading decided, unseen, whether a mean was circular](a-heading-decided-what-was-an-angle.md)
 - [A heading that mentioned UTC overruled the given zone](a-heading-that-mentioned-utc-overruled-the-zone.md)
 - [A heading with two zones was read as UTC](a-heading-with-two-zones-was-utc.md)
 - [A held picture's derived value turned NaN](a-held-pictures-value-turned-nan.md)
@@ -147,6 +150,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A killed script kept an archive's sensors for ever](a-killed-script-kept-an-archives-sensors.md)
 - [A killed script's successor waited in a sensor's former group](a-successor-waited-in-a-sensors-former-group.md)
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
+- [A late record added a gap to a stable span](a-late-record-added-a-gap.md)
 - [A later change of class erased a past gap](a-later-change-of-class-erased-a-gap.md)
 - [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
 - [A later retirement or change of class spoiled a past read](a-later-change-spoiled-a-past-read.md)
@@ -186,7 +190,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A new sensor stalled every picture for six seconds](a-new-sensor-stalled-every-picture.md)
 - [A new sensor's record was late after the directory's outage](a-new-sensors-record-holds-what-nobody-reads.md)
 - [A newcomer chased its peer's base](a-newcomer-chased-its-peers-base.md)
-- [A newcomer kept a stale replica waiting (open)](a-newcomer-kept-a-stale-replica-waiting.md)
+- [A newcomer kept a stale replica waiting](a-newcomer-kept-a-stale-replica-waiting.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
 - [A node of 0.6.0 that was down could come to serve a dataset with classes](a-silent-old-node-got-a-class.md)
 - [A node took up another authority's credential](a-foreign-credential.md)
@@ -196,6 +200,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A pair left a group to the clock, and on-time records were late](a-pair-left-a-group-to-the-clock.md)
 - [A pair logged one frame as `future` and as `late`](a-pair-logged-a-frame-as-future-and-late.md)
 - [A pair numbered one frame in two ways](two-kinds-of-key-for-one-frame.md)
+- [A pair reported a loss that it had prevented](a-pair-reported-a-loss-that-it-had-prevented.md)
 - [A pair saved one PMU's values in another's sensor](a-pair-mixed-two-namesakes.md)
 - [A pair that restarted in one outage sealed past its gaps](a-restarted-pair-sealed-past-its-gaps.md)
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
@@ -220,7 +225,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A quality that came before its value](a-quality-before-its-value.md)
 - [A queue that rested passed for a slower path](a-resting-queue-passed-for-a-slower-path.md)
 - [A quick restart left the spool unsent](a-quick-restart-left-the-spool-unsent.md)
-- [A quiet sensor is in neither class's picture, and first records can stay behind](a-quiet-sensor-is-between-classes.md)
+- [A quiet sensor was in neither class's picture, and first records stayed behind](a-quiet-sensor-is-between-classes.md)
 - [A range in Python went by the names at its start](a-range-went-by-the-names-at-its-start.md)
 - [A rank rounded its integers](a-rank-rounded-integers.md)
 - [A read bound its names more than once](names-were-bound-again.md)
@@ -233,6 +238,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
+- [A refrTm of whole seconds put samples a second early](a-refrtm-of-whole-seconds-put-samples-a-second-early.md)
 - [A refused `dataset set` left a class](a-refused-setting-left-a-class.md)
 - [A refused twin went on in the other's sensor](a-refused-twin-went-on-in-the-others-sensor.md)
 - [A relay that fell silent between two parts of a capture stayed good](a-relay-fell-silent-between-two-captures.md)
@@ -247,7 +253,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A rename that was under way in a backup refused reads after the restore](a-restored-rename-refused-reads.md)
 - [A renewal made a guest a reader of everything](a-renewal-made-a-guest-a-reader.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
-- [A repair gave up what no peer had (open for some files)](a-repair-gave-up-what-no-peer-had.md)
+- [A repair gave up what no peer had](a-repair-gave-up-what-no-peer-had.md)
 - [A repair slowed itself down](a-repair-slowed-itself-down.md)
 - [A repair took the shorter history](a-repair-took-the-shorter-history.md)
 - [A repair, or catching up, gave up what no peer had](a-repair-merges.md)
@@ -300,7 +306,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A script gave up a cause that it held itself](a-script-gave-up-a-cause-that-it-held.md)
 - [A script refused the records of a sensor that was just added](a-sensor-that-was-just-added.md)
 - [A script saved a record in a sensor that had lost its name](a-script-wrote-by-an-old-name.md)
-- [A script sealed past the records that its caller had kept (open)](a-script-sealed-what-its-caller-kept.md)
+- [A script sealed past the records that its caller had kept](a-script-sealed-what-its-caller-kept.md)
 - [A script that fell idle in a move barred it for good](an-idle-script-barred-a-move.md)
 - [A script that finished before its claim was answered ended a relay's gap](a-script-finished-before-its-claim-was-answered.md)
 - [A script that is full of late records held every picture](a-full-script-held-every-picture.md)
@@ -311,7 +317,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A script's late records held up other sensors' pictures](a-scripts-late-records-held-pictures.md)
 - [A script's lines became late behind a registration](lines-behind-a-registration.md)
 - [A script's on-time records were late after it followed a sensor away and back](a-sensor-was-followed-back-too-late.md)
-- [A script's seal passed a record whose sensor it was taking on (open)](a-new-sensors-record-was-late.md)
+- [A script's seal passed a record whose sensor it was taking on (fixed in part)](a-new-sensors-record-was-late.md)
 - [A seal overtook the frames that had waited for their sensors](a-seal-overtook-waiting-frames.md)
 - [A second `close` said that all was saved](a-second-close-said-all-was-saved.md)
 - [A second PMU took the first one's sensor away](a-second-pmu-renamed-the-first.md)
@@ -326,6 +332,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A shorter retention overlooked the late log](a-shorter-retention-overlooked-the-late-log.md)
 - [A silent tier held up the cuts of a healthy one](a-silent-tier-held-up-a-healthy-one.md)
 - [A site that was given up went on making the cuts](a-given-up-site-made-the-cuts.md)
+- [A slew in an outage made an idle script's records `future`](a-slew-in-an-outage-made-a-scripts-records-future.md)
 - [A slow cause just before a gateway is cut off](a-slow-cause-before-a-cut.md)
 - [A slow change of class ended the gap of a relay whose gateway was away](a-slow-change-of-class-ended-a-gap.md)
 - [A slow class stalled the cuts again and again](a-slow-class-stalled-the-cuts.md)
@@ -389,6 +396,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A wait for a cause had no last resort](a-wait-for-a-cause-had-no-last-resort.md)
 - [A whole last line was refused](a-whole-last-line-was-refused.md)
 - [A wiped node was well for its first moments](a-wiped-node-was-well-at-first.md)
+- [A write in another format got 200, and saved nothing](a-write-of-another-format-got-200.md)
 - [A write on full disks exited 1](a-write-on-full-disks-exited-1.md)
 - [A writer could make up its replicas' rows](rows-made-up-by-a-writer.md)
 - [A writer forgot two kinds of rejection, and reads stalled](a-writer-forgot-its-rejections.md)
@@ -447,6 +455,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An old spool was judged by its own clock](an-old-spool-was-judged-by-its-own-clock.md)
 - [An old spool's records went to other sensors](a-spool-of-another-life.md)
 - [An old writer declared a sensor in the next dataset of that name](an-old-writer-reached-the-next-dataset.md)
+- [An older value won over a newer one](an-older-value-won.md)
 - [An outage of the tier shortened the seven days](an-outage-shortened-the-seven-days.md)
 - [An outage stopped a backfill's caller, and the seal went on](an-outage-stopped-a-backfills-caller.md)
 - [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
@@ -473,6 +482,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Doubt about a scale never reached a reader](doubt-never-reached-a-reader.md)
 - [Dropped datasets used up a node for ever](dropped-datasets-used-up-a-node.md)
 - [Each of a pair heard one frame of a repeated time](each-of-a-pair-heard-one-frame-of-a-time.md)
+- [Each restart kept one more file open](each-restart-kept-a-file-open.md)
 - [Effects were rejected as a restarted group found the time](an-effect-was-rejected-as-its-group-found-the-time.md)
 - [Effects were rejected for a cycle that only a gateway's own order made](a-false-cycle-across-sessions.md)
 - [Events at the edge of retention](events-at-the-edge-of-retention.md)
@@ -488,6 +498,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Four commands left half a change behind](commands-that-left-half-a-change.md)
 - [Four limits, looked at again](what-no-node-can-know.md)
 - [Four small faults of access and bad input](small-open-doors.md)
+- [Fractions with no leading zeros were stored at wrong times](fractions-lacked-their-leading-zeros.md)
 - [Frames in flight at a leap second were `future`](frames-in-flight-at-a-leap-second.md)
 - [Frames off their rate's grid moved to later instants](frames-off-the-grid-were-moved.md)
 - [Frames read by a later scale](frames-read-by-a-later-scale.md)
@@ -526,6 +537,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [One dataset stopped the backup of all](one-dataset-stopped-every-backup.md)
 - [One early device kept a fast gateway's clock](one-early-device-outvoted-the-nodes.md)
 - [One extra HTTP answer shifted all the rest](an-extra-http-answer.md)
+- [One failing key of a tier hung a read, and stopped all eviction](one-key-of-a-tier-stopped-the-rest.md)
 - [One frame under two keys](one-frame-under-two-keys.md)
 - [One full node took the directory down](a-full-node-in-the-directory.md)
 - [One full replica made term after term fail](a-full-replica-failed-every-term.md)
@@ -539,6 +551,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [One of a pair with its clock behind gave frames other keys](a-pair-with-one-clock-behind.md)
 - [One picture stopped every read of `serve`](one-picture-stopped-every-read.md)
 - [One PMU's change dropped a whole concentrator](one-pmus-change-dropped-a-whole-concentrator.md)
+- [One PMU's STAT hid the other PMUs of a table](one-pmus-stat-hid-the-others.md)
 - [One replica's queued Wedges stalled its group for seconds](queued-wedges-raised-the-timeout.md)
 - [One sensor stopped a trigger for all](one-sensor-stopped-a-trigger.md)
 - [One sensor's return from NaN made a trigger skip a span](a-nan-made-a-trigger-skip.md)
@@ -583,9 +596,11 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Samples got the wrong second](samples-got-the-wrong-second.md)
 - [`serve` hung if nobody read its standard error](serve-hung-on-an-unread-log.md)
 - [`serve` took writes from anyone](serve-took-writes-from-anyone.md)
+- [Services died with the reader of their log](services-died-with-their-logs-reader.md)
 - [Short scripts ignored a move](short-scripts-ignored-a-move.md)
 - [Slow clocks took a retired sensor out of pictures at once](slow-clocks-hid-a-retired-sensor.md)
 - [Small requests and a server's memory](small-requests-and-a-servers-memory.md)
+- [Some AWS config files sent a private tier to another server](a-private-tier-went-to-amazon.md)
 - [Some of the directory's errors were not shown](the-directorys-errors-were-not-shown.md)
 - [SQL called a new dataset lost](sql-called-a-new-dataset-lost.md)
 - [SQL's rows went by its columns](sqls-rows-went-by-its-columns.md)
@@ -605,6 +620,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The commands of 0.6.0 left parts out](an-older-command-left-parts-out.md)
 - [The console drew stale phasors, and left five things unsaid](console-stale-phasors.md)
 - [The console rounded large numbers](console-digits.md)
+- [The console showed the wrong sensor, the wrong night, or no fault](the-console-showed-the-wrong-fault.md)
 - [The console showed values under the wrong instant](console-instant-box.md)
 - [The console took an unchecked answer for a whole one](console-unchecked-for-late.md)
 - [The cuts never began again](the-cuts-never-began-again.md)
@@ -618,6 +634,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The pictures that queued during a grace came last](queued-pictures-came-last.md)
 - [The proof of a sound disk was destroyed too soon](proof-of-a-sound-disk-was-destroyed.md)
 - [The records that a pushed-back caller had kept were late](a-pushed-back-callers-records-were-late.md)
+- [The scrubber checked the kernel's cache, and lost its place](the-scrubber-checked-the-cache.md)
 - [The span of a kill began too late](the-lost-span-began-too-late.md)
 - [The span of `extent` was expired](the-span-of-extent-was-expired.md)
 - [The tier's keepers stopped the backups of a cluster that had only moved](keepers-stopped-the-backups.md)

@@ -1,4 +1,4 @@
-# A script's seal passed a record whose sensor it was taking on (open)
+# A script's seal passed a record whose sensor it was taking on (fixed in part)
 
 **How it showed.** A running script gave an on-time record of a new sensor while the directory was out, and it was `late`. From Python so was the first record of a known sensor, if its group was out.
 
@@ -20,8 +20,10 @@ an on-time record of a running script causes it.
 **The fix was undone.** A tester found that `append_many` then held the seals for a whole backlog, and that the record was still late for a script that had been denied another
 sensor, or had given only untimed lines. On a quiet machine its own test, with only the directory paused, failed 30 times of 30; that was not traced. It also made every picture
 wait for an outage of the directory. Those are worse than a record in the late log, so the tests named above are gone, and
-`test_a_line_of_a_new_sensor_is_saved_through_an_outage` is expected to fail again.
+the bug was open again.
 
 **A second look.** That test did not pause the directory alone. Its sensor was to move out of the group on the directory's nodes, and a script takes a `lateness` to carry that out. On a quiet machine
 the pause came first, so the script's own group was out, in the middle of a move. We saw that in simulated time, but did not build the old fix again, so how it made the record late is not known.
 We made no second attempt. Any hold that outlasts an outage of the directory stops every picture for as long, and one that does not leaves the record late.
+
+**Today.** A script's record of a new sensor is saved unless its instant is read during the outage (`test_a_new_sensors_record_is_saved_through_an_outage_of_the_directory`, `test_a_new_sensors_record_stops_no_picture_in_an_outage_of_the_directory`). A new device's frames are still late, and `test_a_new_devices_frames_are_saved_through_an_outage_of_the_directory` is expected to fail.

@@ -1,4 +1,4 @@
-# A newcomer kept a stale replica waiting (open)
+# A newcomer kept a stale replica waiting
 
 **How it showed.** Seed 641023609 ends with "waited in vain for the operator's changes", on 0.5.0 too. A and the newcomer D stay `recovering` for ever, so D never replaces C. B and C go on. Nothing is lost, and no answer is wrong.
 
@@ -24,4 +24,6 @@ The safe fix is to join a replica's own held span to a peer's later base, so tha
 
 **The way out.** Drop the hold, which the group never kept in full: `would_lose_a_hold` then has nothing to refuse. In the simulator, giving up the replacement frees A too.
 
-**Test.** `LostHold.StrandsNoReplicaWhoseNewcomerIsAsFarBehind`, which is expected to fail.
+**Fixed later,** in just that way: [a repair merges](a-repair-merges.md).
+
+**Test.** `LostHold.StrandsNoReplicaWhoseNewcomerIsAsFarBehind`.

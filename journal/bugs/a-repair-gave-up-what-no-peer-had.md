@@ -1,4 +1,4 @@
-# A repair gave up what no peer had (open for some files)
+# A repair gave up what no peer had
 
 **How it showed.** A retention was lengthened when both peers had deleted a little more than the third replica. That one later lost a block, which no peer had cut in the same place. It took a peer's whole base, and instants that
 had been answered were `expired` everywhere.
@@ -17,8 +17,8 @@ A tester then found that a block with two holds still took a whole base, as the 
 
 **Not taken.** Refusing a shorter base: a block would stay at two copies for good, to keep a span that most replicas had rightly deleted. Joining two bases: their late logs and expired keys would have to be merged.
 
-**Not fixed.** A peer's base is still taken for a file of the late log, an index whose list of children is gone, a block with rejected records, or one that no peer keeps. What only this replica had then goes. It had outlived the retention of its day.
+**Left at first.** A peer's base was still taken for a file of the late log, an index whose list of children is gone, a block with rejected records, or one that no peer keeps. What only this replica had then went. It had outlived the retention of its day. That ended when [every repair became a merge](a-repair-merges.md).
 
-**Tests.** `Retention.ARepairKeepsWhatNoPeerHas`, `Damage.InFilesThatNoPeerHasIsMendedFromItsRecords`, `Damage.ThatOnlyAPeersWholeBaseCouldRepairFillsNoDisk`. `Retention.ARepairOfAnIndexKeepsWhatNoPeerHas` is expected to fail.
+**Tests.** `Retention.ARepairKeepsWhatNoPeerHas`, `Damage.InFilesThatNoPeerHasIsMendedFromItsRecords`, `Damage.ThatOnlyAPeersWholeBaseCouldRepairFillsNoDisk`, `Retention.ARepairOfAnIndexKeepsWhatNoPeerHas`.
 
 **Cost.** One block is held decoded in memory. Far less is copied than before.

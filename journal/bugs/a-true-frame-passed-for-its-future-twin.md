@@ -16,7 +16,7 @@ The mark is now kept, and the gateway must also have seen that clock come back (
 
 **Cost.** A false frame that is held up until it is due, just as a clock of its group comes back, is taken for the true one.
 
-**What no rule can do.** To a gateway that has not heard the false frame, as after a restart or a takeover in between, the true one looks just like a copy that was held up. It is taken for that. Its time and values are in the late log, as `future`.
-`NearFalseTime.NorIfItsSuccessorHasNotHeardIt` is expected to fail. Its first draft passed: a lone gateway that has measured the clock gives a false frame another key, so the test needs a pair.
+**What we took for impossible.** To a gateway that has not heard the false frame, as after a restart or a takeover in between, the true one looks just like a copy that was held up. It was taken for that, and its time and values were in the late log, as `future`.
+Such a frame is now kept, and `NearFalseTime.NorIfItsSuccessorHasNotHeardIt` passes. The price is that a copy which really was held up is both `future` and saved (`IsAlsoKeptAsATrueFrameIfOneOfAPairHearsItOnlyWhenItIsDue`). Its first draft passed: a lone gateway that has measured the clock gives a false frame another key, so the test needs a pair.
 
 **Not changed.** If the twin was saved, with its step taken out, a frame with its time and values is a repeat of it. Two gateways' corrections may differ by as much as such a step, so each frame could be stored twice.

@@ -12,6 +12,6 @@
 and waited for groups that a sensor had left. With both mended, a second tester put it on a link of 20 Mbit/s. The answers were fifteen times the size, each was asked for again before it had come,
 and the link stayed full for good: when the writer died, none of the next 30,000 frames was final. A frame that is lost in any case, and only not counted, is the lesser harm.
 
-**Still open.** `RepeatedTimes.AreCountedThoughEachOfAPairHearsOnlyOneFrameOfATime` is expected to fail. `Standby.OfADeviceAsksOnlyForKeysThoughItHasBeenCutOff` guards the link.
+**Fixed later.** Both frames are now kept, and the test passes as `EachOfAPairHearsOneFrameOfATime.AndBothAreKept`. `Standby.OfADeviceAsksOnlyForKeysThoughItHasBeenCutOff` guards the link.
 
-**Not tried.** A checksum of the records in the answer about keys would show when to compare, in eight bytes. It changes the wire format, and there was no time left to test that beside older nodes.
+**Not tried at the time.** A checksum of the records in the answer about keys would show when to compare, in eight bytes. It changes the wire format, and there was no time left to test that beside older nodes.
