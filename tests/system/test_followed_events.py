@@ -127,8 +127,11 @@ def test_live_streams_equal_one_read_through_renames_moves_and_nan(trio: Cluster
                        stderr=subprocess.DEVNULL)
     last = change_sensors(trio, random.Random(seed))
     for args, path in zip(asked, paths):
-        whole = rows(trio, "events", start, last, *args[:2])
+        whole = rows(trio, "events", start, last, *(args[:2] if "--class" in args else args))
         if "--class" in args:  # One read has the classes of its end, too.
+            members = [row["sensor"] for row in rows(trio, "at", last, *args[2:])[0]["records"]]
+            assert rows(trio, "events", start, last, *args) == [
+                each for each in whole if each["sensor"] in members]
             whole = [each for each in whole if each["stamp"] in [
                 row["stamp"] for row in rows(trio, "at", each["stamp"], *args[2:])[0]["records"]]]
         eventually(lambda: whole[-1]["stamp"] in path.read_text().rpartition("\n")[0])

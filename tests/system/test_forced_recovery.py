@@ -20,6 +20,13 @@ def recover(cluster: Cluster) -> list[tuple[str, str]]:
     return [(span["after"], span["through"]) for span in done["lost"]]
 
 
+def assert_kept_or_lost(cluster: Cluster, instant: str, old_digest: str,
+                        lost: list[dict[str, str]]) -> None:
+    """On each replica, it is refused if it is in one of those spans, and is otherwise the same."""
+    is_lost = any(nanos(span["after"]) < nanos(instant) <= nanos(span["through"]) for span in lost)
+    assert digests(cluster, instant) == [LOST if is_lost else old_digest] * 3
+
+
 def test_a_stale_survivor_changes_no_answer(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=2)
     place(cluster, "meter", 0)

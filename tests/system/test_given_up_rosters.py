@@ -6,7 +6,8 @@ import time
 import pytest
 from harness import Cluster, eventually
 from nodes import healthy, kill_nodes, paused, settle, start_nodes, state_of, status
-from usage import MakeCluster, digest, digests, record, save, verdict
+from test_forced_recovery import assert_kept_or_lost
+from usage import MakeCluster, agreed_digests, digest, digests, record, save, verdict
 
 
 def is_set_aside(cluster: Cluster, node: int) -> bool:
@@ -158,7 +159,7 @@ def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeClu
     stamp = save(cluster, "meter")
     answer = digest(cluster, stamp)
     last = save(cluster, "meter")  # Each replica notes its frontier as the stream ends.
-    last_answer = digest(cluster, last)
+    last_answer = agreed_digests(cluster, last)[0]
     cluster("verify", "now")
 
     cut_power_and_lose_a_disk(cluster, 3, 4)
@@ -168,7 +169,9 @@ def test_it_waits_if_two_silent_nodes_could_have_the_group(make_cluster: MakeClu
     eventually(lambda: cluster("recover", "--trust-disks", "--yes", expect=None)
                and verdict(cluster, record("meter"), "--wait", "2s") == "saved")
     assert digest(cluster, stamp) == answer
-    assert digest(cluster, last) in (last_answer, "exit 4")
+    eventually(lambda: cluster.json("dataset", "list", "--json")["datasets"][0]["lost"])
+    assert_kept_or_lost(cluster, last, last_answer,
+                        cluster.json("dataset", "list", "--json")["datasets"][0]["lost"])
 
 
 def test_it_goes_on_and_loses_nothing_once_drained_nodes_are_struck(

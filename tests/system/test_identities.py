@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 from harness import Cluster, eventually
 from nodes import dead, healthy, kill_nodes, settle, start_again_with_nothing, start_nodes
+from test_forced_recovery import LOST
 from usage import (MakeCluster, Script, agreed_digests, digest, digests, group_of, nanos, now,
                    place, record, rows, save, verdict)
 
@@ -118,8 +119,7 @@ def test_a_node_that_returns_after_a_forced_recovery_changes_no_answer(
     save(trio, "a")
     save(trio, "b")
     trio.kill(2)
-    for value in range(2, 8):
-        save(trio, "a", value)
+    given_up = [save(trio, "a", value) for value in range(2, 8)]
     kill_nodes(trio, 0)
     trio.wipe(1)
     start_nodes(trio, 1, 2)
@@ -130,6 +130,7 @@ def test_a_node_that_returns_after_a_forced_recovery_changes_no_answer(
     end = now()
     expected = kept_rows(trio, end, "--replica", 1)
     answer = digest(trio, end, "--replica", 1)  # It covers the records of the lost span too.
+    assert [row["values"]["v"] for row in expected[-writes:]] == list(range(100, 100 + writes))
 
     start_nodes(trio, 0)
 
@@ -137,6 +138,8 @@ def test_a_node_that_returns_after_a_forced_recovery_changes_no_answer(
     settle(trio)
     assert [kept_rows(trio, end, "--replica", replica) for replica in range(3)] == [expected] * 3
     assert agreed_digests(trio, end)[0] == answer
+    for stamp in given_up[0], given_up[-1]:
+        assert digests(trio, stamp) == [LOST] * 3
 
 
 def test_a_running_writer_and_a_paused_replica_outlast_a_forced_recovery(cluster: Cluster) -> None:
@@ -148,6 +151,7 @@ def test_a_running_writer_and_a_paused_replica_outlast_a_forced_recovery(cluster
     script.save("relay", 2)
     cluster.kill(5)
     script.keep_saving(0.5, "relay", value=3)
+    given_up = script.save("relay", 3)
 
     with cluster.paused(3):
         cluster.wipe(4)
@@ -164,6 +168,7 @@ def test_a_running_writer_and_a_paused_replica_outlast_a_forced_recovery(cluster
     settle(cluster)
     assert [kept_rows(cluster, end, "--replica", replica) for replica in range(3)] == [expected] * 3
     assert agreed_digests(cluster, end)[0] == answer
+    assert digests(cluster, given_up) == [LOST] * 3
 
 
 def test_a_sensor_that_the_directory_lost_passes_its_records_to_no_other(cluster: Cluster) -> None:

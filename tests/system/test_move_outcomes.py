@@ -49,6 +49,8 @@ def test_it_says_that_a_group_is_down(cluster: Cluster) -> None:
     with paused(cluster, 4, 5):
         done = cluster("sensors", "wind", "--move-to-class", "slow", "--dataset", "west", expect=5)
     assert "nothing was changed" in done.stderr and "does not answer" in done.stderr
+    [answer] = write(cluster, record("wind"), args=["--dataset", "west", "--wait", "60s"])
+    assert len(picture(cluster, answer["stamp"], "--dataset", "west", "--class", "default")) == 1
 
 
 def test_more_sensors_than_one_script_moves_go_there_and_back(trio: Cluster) -> None:

@@ -6,7 +6,10 @@ from collections.abc import Callable
 from typing import Any
 
 from harness import Cluster, eventually, pause_process
+from nodes import settle
 from steady_load import SteadyLoad
+from test_forced_recovery import assert_kept_or_lost
+from usage import agreed_digests
 
 LONG = ("--wait", "60s")
 MakeCluster = Callable[..., Cluster]
@@ -168,17 +171,19 @@ def restart_without(cluster: Cluster, *absent: int) -> None:
         cluster.spawn("node", "--id", node, "--dir", cluster.data_dir(node))
 
 
-def note_the_frontier(cluster: Cluster) -> None:
+def note_the_frontier(cluster: Cluster) -> tuple[str, str]:
     """Each replica writes down what is final along with its next batch, and a forced recovery gives
-    up only what came after that."""
+    up only what came after that. Gives the last stamp and its digest."""
     for sensor in ("a", "b"):
-        cluster.run("write", input=json.dumps({"sensor": sensor, "values": {"x": 2}}))
+        line = json.dumps({"sensor": sensor, "values": {"x": 2}})
+        last = cluster.json("write", input=line)["stamp"]
     cluster.run("verify", "now")
+    return last, agreed_digests(cluster, last)[0]
 
 
 def test_recover_says_what_it_risks_and_acts_only_when_told(cluster: Cluster) -> None:
     stamp, before = save_in_each_group(cluster)
-    note_the_frontier(cluster)
+    last, last_digest = note_the_frontier(cluster)
     assert "nothing was done" in cluster.run("recover", "--trust-disks").stdout
     restart_without(cluster, 1, 4)
     assert "--trust-disks" in held_by(cluster, group="directory", nodes=[1])["why"]
@@ -192,19 +197,24 @@ def test_recover_says_what_it_risks_and_acts_only_when_told(cluster: Cluster) ->
         "the directory", "group 0", "group 1"}
     assert raw_picture(cluster, stamp) == before
     cluster.run("at", "now", *LONG)
+    for node in 1, 4:
+        cluster.spawn("node", "--id", node, "--dir", cluster.data_dir(node))
+    settle(cluster)
+    assert_kept_or_lost(cluster, last, last_digest, json.loads(done.stdout)["lost"])
 
 
 def test_one_disk_is_enough_if_the_operator_trusts_it(cluster: Cluster) -> None:
     stamp, before = save_in_each_group(cluster)
     assert raw_picture(cluster, stamp, "--replica", 0) == before
-    note_the_frontier(cluster)
+    last, last_digest = note_the_frontier(cluster)
     cluster.down()
     cluster.wipe(4)
     cluster.wipe(5)
     cluster.up()
     held_by(cluster, group=1, kind="lost", nodes=[4, 5])
-    cluster.run("recover", "--trust-disks")
+    lost = cluster.json("recover", "--trust-disks", "--json")["lost"]
     assert all(raw_picture(cluster, stamp, "--replica", n) == before for n in range(3))
+    assert_kept_or_lost(cluster, last, last_digest, lost)
 
 
 def test_a_lost_group_is_named_and_a_new_dataset_goes_on(cluster: Cluster) -> None:

@@ -131,8 +131,9 @@ def test_a_frame_means_what_its_csv_file_does(trio: Cluster, form: Any) -> None:
         "STAT": [*map(form, [0, 0, 0, 0, 0x8000])]})
     table.to_csv(path := trio.dir / "a.csv", index=False)
     trio("import", path, "--dataset", "text")
-    with pytest.warns(UserWarning, match="angles"):
+    with pytest.warns(UserWarning, match="angles") as warned:
         ff.connect(trio.file).import_table(table, dataset="frame", sensor="a")
+    assert any(re.search("no known unit.*'angle'", str(each.message)) for each in warned)
     text, frame = (rows(trio, "summary", "@1", f"@{START + SECOND}", "--dataset", name)
                    for name in ("text", "frame"))
     assert frame[:5] == text[:5] and frame[1]["mean"] == 230

@@ -104,7 +104,7 @@ def test_nodes_that_all_move_upload_at_once_though_the_tier_has_no_keepers(site:
     assert [each["name"] for each in listing(cluster, store)["datasets"]] == ["live"]
 
 
-def test_nodes_that_restart_while_another_runs_need_no_operator(site: Site) -> None:
+def test_nodes_that_restart_or_move_while_another_runs_need_no_operator(site: Site) -> None:
     cluster = site.tiered(store := site.folder(), groups=2)
     await_cut(cluster, store, now())
     for group in 0, 1:
@@ -113,6 +113,10 @@ def test_nodes_that_restart_while_another_runs_need_no_operator(site: Site) -> N
         before = {node: path.read_bytes() for node, path in notes.items()}
         assert len(notes) == 3
         kill_nodes(cluster, *notes)
+        for node in notes if group == 0 else ():  # They also get new folders.
+            shutil.copytree(cluster.data_dir(node), moved := site.path / f"new-{node}")
+            shutil.rmtree(cluster.data_dir(node))
+            cluster.data_dir(node).symlink_to(moved)
         start_nodes(cluster, *notes)
         eventually(lambda: all(notes[node].read_bytes() != before[node] for node in notes))
         settle(cluster)
