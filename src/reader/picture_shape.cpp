@@ -1,6 +1,7 @@
 #include "reader/picture_shape.h"
 
 #include <queue>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -44,8 +45,7 @@ void shift_cells(std::vector<T>& column, const std::vector<Shift>& shifts, std::
   for (const auto& [from, to, count] : shifts) {
     if (to < from) std::copy(cells + from, cells + from + count, cells + to);
   }
-  for (auto each = shifts.rbegin(); each != shifts.rend(); ++each) {
-    const auto [from, to, count] = *each;
+  for (const auto& [from, to, count] : std::views::reverse(shifts)) {
     if (to > from) std::copy_backward(cells + from, cells + from + count, cells + to + count);
   }
 }
