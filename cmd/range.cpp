@@ -1,3 +1,4 @@
+#include "frontend/lost_notice.h"
 #include "reading.h"
 #include "text/time_text.h"
 
@@ -25,6 +26,10 @@ Result<> print_range(Reading& reading, const std::optional<std::string>& every) 
   fmt::print(stderr, "{} {} in ({}, {}]\n", count, step ? "pictures" : "records",
              format_instant(span[0]), format_instant(span[1]));
   reading.print_notices(span[0], span[1]);
+  if (!step) return {};
+  const std::string lost =
+      find_lost_notice(reading.reader(), span[0], span[1], *step, reading.options()).text();
+  if (!lost.empty()) fmt::print(stderr, "{}\n", lost);
   return {};
 }
 

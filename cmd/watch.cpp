@@ -21,7 +21,7 @@ class LivePrinter {
   Result<> show(const Picture& picture) {
     const Uptime began = steady_now();
     TRY(emit(TRY(series_.print(picture))));
-    if (const std::string news = doubts_.news_in(*picture.records, reader_.dataset());
+    if (const std::string news = doubts_.news_in(picture.at, *picture.records, reader_.dataset());
         !news.empty())
       fmt::print(stderr, "{}\n", news);
     const Uptime ended = steady_now();

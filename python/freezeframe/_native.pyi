@@ -179,7 +179,7 @@ class Writer:
 
 
 class DoubtsInSeries:
-    def news_in(self, picture: Records, reader: Reader) -> str: ...
+    def news_in(self, at: int, picture: Records, reader: Reader) -> str: ...
 
 
 def notices_of_span(
@@ -190,6 +190,11 @@ def notices_of_span(
 def notices_of_picture(
     reader: Reader, at: int, records: Records, options: ReadOptions
 ) -> list[str]: ...
+
+
+def lost_notice_of_pictures(
+    reader: Reader, start: int, end: int, step: int, options: ReadOptions
+) -> str: ...
 
 
 def notices_beside_gaps(

@@ -198,7 +198,8 @@ class Subscription:
             # It may have to fetch a name, and fail.
             report = Report(self._source, self._options, *self._taken[0])
             if self._source.warns:
-                warn_of([self._doubts.news_in(self._taken[0][2], self._source.reader)])
+                _, at, records = self._taken[0]
+                warn_of([self._doubts.news_in(at, records, self._source.reader)])
             self._taken = []
             return report
 
@@ -233,6 +234,8 @@ class Range(SpanAnswer):
         probe = options.with_sensors(selected).without_channels()
         table.read_range(source.reader, span[0], span[0], None, probe, 1, lambda _: None)
         source.warn_of_span(span, self._options)
+        if source.warns and step is not None and step > 0:
+            warn_of([_native.lost_notice_of_pictures(source.reader, *span, step, self._options)])
 
     @FoundOnce
     def sensors_with_gaps(self) -> list[str] | None:

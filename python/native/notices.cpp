@@ -2,6 +2,7 @@
 #include "frontend/notices.h"
 
 #include "binding.h"
+#include "frontend/lost_notice.h"
 
 namespace freezeframe::python {
 namespace {
@@ -26,6 +27,12 @@ auto notices_of_picture(Reader& reader, std::int64_t at, const std::shared_ptr<R
   return texts_of(find_notices(reader, picture, options, Caller::library));
 }
 
+auto lost_notice_of_pictures(Reader& reader, std::int64_t from, std::int64_t to, std::int64_t step,
+                             const ReadOptions& options) {
+  const GilReleased released;
+  return find_lost_notice(reader, instant(from), instant(to), Duration(step), options).text();
+}
+
 auto notices_beside_gaps(Reader& reader, std::int64_t from, std::int64_t to,
                          const ReadOptions& options) {
   const GilReleased released;
@@ -38,6 +45,7 @@ auto notices_beside_gaps(Reader& reader, std::int64_t from, std::int64_t to,
 void bind_notices(py::module_& module) {
   module.def("notices_of_span", notices_of_span);
   module.def("notices_of_picture", notices_of_picture);
+  module.def("lost_notice_of_pictures", lost_notice_of_pictures);
   module.def("notices_beside_gaps", notices_beside_gaps);
   module.def("notices_of_late_log", [](const Reader& reader, std::int64_t from, std::int64_t to,
                                        const ReadOptions& options) {
@@ -45,8 +53,9 @@ void bind_notices(py::module_& module) {
   });
   py::class_<DoubtsInSeries>(module, "DoubtsInSeries")
       .def(py::init())
-      .def("news_in", [](DoubtsInSeries& doubts, const Records& picture, const Reader& reader) {
-        return doubts.news_in(picture, reader.dataset());
+      .def("news_in", [](DoubtsInSeries& doubts, std::int64_t at, const Records& picture,
+                         const Reader& reader) {
+        return doubts.news_in(instant(at), picture, reader.dataset());
       });
 }
 

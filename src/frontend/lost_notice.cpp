@@ -12,11 +12,28 @@ std::string LostNotice::text() const {
                          "last reported before a lost span ended, and may be out of date");
 }
 
-LostNotice find_lost_notice(Reader& reader, const Picture& picture, const ReadOptions& options) {
-  Instant lost_through = beginning_of_time;
-  for (const auto& [after, through] : reader.dataset()->lost_spans()) {
-    if (through <= picture.at) lost_through = std::max(lost_through, through);
+Instant lost_through_by(const Dataset& dataset, Instant at) {
+  Instant last = beginning_of_time;
+  for (const auto& [after, through] : dataset.lost_spans()) {
+    if (through <= at) last = std::max(last, through);
   }
+  return last;
+}
+
+// Rows only get newer, so the first picture after the lost span has all that are out of date.
+LostNotice find_lost_notice(Reader& reader, Instant from, Instant to, Duration step,
+                            const ReadOptions& options) {
+  const Instant lost_through = lost_through_by(*reader.dataset(), to);
+  if (lost_through == beginning_of_time) return {std::vector<std::string>()};
+  const Instant start = std::max(from, lost_through);
+  const Duration to_first = step - start.time_since_epoch() % step;
+  if (to_first > to - start) return {std::vector<std::string>()};
+  const Result<Picture> first = reader.at(start + to_first, options);
+  return first ? find_lost_notice(reader, *first, options) : LostNotice{.why_not = first.error()};
+}
+
+LostNotice find_lost_notice(Reader& reader, const Picture& picture, const ReadOptions& options) {
+  const Instant lost_through = lost_through_by(*reader.dataset(), picture.at);
   std::vector<std::string> names;
   if (lost_through == beginning_of_time) return {names};
   const auto dataset = reader.dataset_of(picture, options);

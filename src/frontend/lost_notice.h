@@ -18,4 +18,12 @@ struct LostNotice {
 // The picture is one that this reader gave with these options.
 LostNotice find_lost_notice(Reader& reader, const Picture& picture, const ReadOptions& options);
 
+// For the pictures at each multiple of `step` in that span. It reads one of them, if any span has
+// been lost.
+LostNotice find_lost_notice(Reader& reader, Instant from, Instant to, Duration step,
+                            const ReadOptions& options);
+
+// The end of the last lost span that had ended by then, or `beginning_of_time`.
+Instant lost_through_by(const Dataset& dataset, Instant at);
+
 }  // namespace freezeframe

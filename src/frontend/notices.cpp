@@ -75,7 +75,19 @@ std::vector<Notice> find_late_log_notices(const Reader& reader, Instant from, In
   return notices;
 }
 
-std::string DoubtsInSeries::news_in(const Records& picture,
+// Rows only get newer, so one picture after each lost span has all that are out of date.
+std::string DoubtsInSeries::news_of_losses(Instant at, const Records& picture) {
+  const Instant lost_through = lost_through_by(*dataset_, at);
+  if (std::exchange(named_lost_through_, lost_through) == lost_through) return {};
+  std::vector<std::string> names;
+  for (std::size_t row = 0; row < picture.size(); ++row) {
+    const Sensor* sensor = dataset_->find(picture.sensor[row]);
+    if (sensor != nullptr && picture.stamp[row] < lost_through) names.push_back(sensor->name);
+  }
+  return LostNotice{std::move(names)}.text();
+}
+
+std::string DoubtsInSeries::news_in(Instant at, const Records& picture,
                                     const std::shared_ptr<const Dataset>& latest) {
   if (std::exchange(dataset_, latest) != latest) {
     doubted_.clear();
@@ -92,7 +104,9 @@ std::string DoubtsInSeries::news_in(const Records& picture,
     named_.insert(sensor->id);
     names.push_back(sensor->name);
   }
-  return DoubtNotice{std::move(names)}.text();
+  const std::string doubts = DoubtNotice{std::move(names)}.text();
+  const std::string losses = news_of_losses(at, picture);
+  return doubts + (doubts.empty() || losses.empty() ? "" : "\n") + losses;
 }
 
 }  // namespace freezeframe

@@ -35,16 +35,21 @@ std::vector<Notice> find_notices_beside_gaps(Reader& reader, Instant from, Insta
 std::vector<Notice> find_late_log_notices(const Reader& reader, Instant from, Instant to,
                                           const ReadOptions& options);
 
-// For a series of pictures, which cannot wait for requests. It names each sensor once.
+// For a series of pictures, which cannot wait for requests. It names each sensor once that is in
+// doubt, and once that is from before a lost span.
 class DoubtsInSeries {
  public:
-  // A sentence for people, or empty. `latest` is the reader's catalogue.
-  std::string news_in(const Records& picture, const std::shared_ptr<const Dataset>& latest);
+  // A line or two for people, or empty. `latest` is the reader's catalogue.
+  std::string news_in(Instant at, const Records& picture,
+                      const std::shared_ptr<const Dataset>& latest);
 
  private:
+  std::string news_of_losses(Instant at, const Records& picture);
+
   std::shared_ptr<const Dataset> dataset_;
   std::vector<const Sensor*> doubted_;  // Those of it that have any span in doubt.
   std::set<SensorId> named_;
+  Instant named_lost_through_ = beginning_of_time;
 };
 
 }  // namespace freezeframe

@@ -3,6 +3,7 @@
 #include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/lost_notice.h"
 #include "frontend/rollup_notice.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
@@ -22,6 +23,13 @@ AnswerOutput output_of(const Read& read, Response& response, bool is_long = fals
 Result<> refuse_late_view(const Query& query) {
   if (!query.has("with_late") && !query.has("revision") && !query.has("derive")) return {};
   return fail(ErrorCode::usage, "this page takes none of `with_late`, `revision` and `derive`");
+}
+
+void add_lost_header(const LostNotice& notice, Response& response) {
+  if (notice.sensors && notice.sensors->empty()) return;
+  response.headers.emplace_back(
+      "Freezeframe-Sensors-Out-Of-Date",
+      notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
 }
 
 }  // namespace
@@ -56,6 +64,7 @@ Result<> serve_at(Call& call) {
   const Read read = TRY(call.take_read(Shape::picture, {"t"}));
   const Picture picture = TRY(read.reader->at(read.instants[0], read.options));
   add_notice_headers(read, call.response);
+  add_lost_header(find_lost_notice(*read.reader, picture, read.options), call.response);
   if (!read.raw) return output_of(read, call.response, is_long).picture(picture);
   if (is_long) return fail(ErrorCode::usage, "a raw picture cannot be long");
   Bytes bytes;
@@ -69,6 +78,11 @@ Result<> serve_range(Call& call) {
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_span_headers(read, call.response));
   add_notice_headers(read, call.response);
+  if (step) {
+    add_lost_header(
+        find_lost_notice(*read.reader, read.instants[0], read.instants[1], *step, read.options),
+        call.response);
+  }
   const AnswerOutput output = output_of(read, call.response, is_long);
   TRY(step ? output.pictures(read.instants[0], read.instants[1], *step)
            : output.range(read.instants[0], read.instants[1]));

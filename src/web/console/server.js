@@ -50,7 +50,9 @@ async function inTurn(read) {
 // Sets `lacksLate` to a warning, on an answer that late records would add to, or might.
 // Likewise `inDoubt`, if some of its values may be wrong.
 function withNotice(answer, { headers }) {
-  answer.inDoubt = Number(headers.get("Freezeframe-Sensors-In-Doubt")) > 0 && "some values may have the wrong scale";
+  const counts = (name) => Number(headers.get(`Freezeframe-Sensors-${name}`)) > 0;
+  answer.inDoubt = [counts("In-Doubt") && "some values may have the wrong scale",
+    counts("Out-Of-Date") && "some values are from before a lost span, and may be out of date"].filter(Boolean).join("; ") || false;
   const sensors = headers.get("Freezeframe-Sensors-With-Late-Records");
   if (sensors === "unknown") return Object.assign(answer, { lacksLate: "not checked for late records" });
   return Object.assign(answer, { lacksLate: Number(sensors) > 0 && "late records exist, and are not shown" });
