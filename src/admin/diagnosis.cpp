@@ -27,6 +27,12 @@ constexpr Duration behind_from = 250ms;
 // A frontier whose speed is within this of the clock's neither gains nor loses.
 constexpr double speed_margin = 0.05;
 
+// Some sensor is always the last to report. Within the lateness that is no fault.
+bool waits_on_time(const Dataset& dataset, const GroupDiagnosis& group) {
+  return group.holdup && group.holdup->kind == Holdup::Kind::sensor &&
+         group.lag.value_or(24h) < dataset.lateness_of(group.id);
+}
+
 GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   GroupDiagnosis diagnosis{.id = group.id,
@@ -158,7 +164,10 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
         lacks_majority(group, survey.status.at(id)) && unasked_replicas(survey, group).empty())
       diagnosis.stopped = id;
     const bool shown = diagnosis.held_by && diagnosis.held_by->group == id;
-    if (holdup && !shown && holdup->kind != Holdup::Kind::archive) {
+    const bool on_time =
+        holdup && holdup->kind == Holdup::Kind::sensor &&
+        waits_on_time(*survey.catalog->find(group.dataset), diagnose_group(survey, group));
+    if (holdup && !shown && !on_time && holdup->kind != Holdup::Kind::archive) {
       diagnosis.warnings.push_back(holdup->why);
     }
     for (const auto& [node, replica] : survey.status.at(id)) {
@@ -467,13 +476,19 @@ std::optional<Holdup> held_by_empty_group(const Dataset& dataset,
   return Holdup{.group = last.id, .kind = Holdup::Kind::empty, .why = why};
 }
 
+// A sensor that is on time is named only if there is no fault.
 std::optional<Holdup> worst_holdup(const Dataset& dataset,
                                    const std::vector<GroupDiagnosis>& groups) {
+  const auto rank = [&](const GroupDiagnosis& group) {
+    return std::pair(waits_on_time(dataset, group), group.frontier);
+  };
   const GroupDiagnosis* held = nullptr;
   for (const GroupDiagnosis& group : groups) {
-    if (group.holdup && (held == nullptr || group.frontier < held->frontier)) held = &group;
+    if (group.holdup && (held == nullptr || rank(group) < rank(*held))) held = &group;
   }
-  return held != nullptr ? held->holdup : held_by_empty_group(dataset, groups);
+  if (held != nullptr && !waits_on_time(dataset, *held)) return held->holdup;
+  const std::optional<Holdup> empty = held_by_empty_group(dataset, groups);
+  return empty || held == nullptr ? empty : held->holdup;
 }
 
 ClassDiagnosis diagnose_class(const Dataset& dataset, const LatenessClass& of,
@@ -525,6 +540,9 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
   }
   diagnosis.behind = behind_of(dataset, diagnosis.groups);
   diagnosis.held_by = worst_holdup(dataset, diagnosis.groups);
+  for (GroupDiagnosis& group : diagnosis.groups) {
+    if (waits_on_time(dataset, group)) group.holdup.reset();
+  }
   warn_of_absences(survey, dataset, diagnosis);
   take_reports(survey, dataset, diagnosis);
   take_clocks(survey, dataset, diagnosis);

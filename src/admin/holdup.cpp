@@ -5,6 +5,7 @@
 #include "admin/clock_report.h"
 #include "admin/losses_foreseen.h"
 #include "base/fail.h"
+#include "gateway/seal_holds.h"
 #include "group/timing.h"
 #include "text/time_text.h"
 
@@ -225,13 +226,22 @@ ReplicaStatus::Progress furthest(const GroupStatus& status, ReplicaStatus::Progr
   return progress;
 }
 
-std::optional<Holdup> held_by_sensor(const Survey& survey, const Group& group, const Stream& stream,
-                                     Duration lag) {
+std::optional<Holdup> held_by_hold(const Survey& survey, const Group& group, const Stream& stream,
+                                   Duration lag) {
   for (const GatewayReport& report : survey.reports) {
     if (report.dataset != group.dataset || report.gateway != stream.owner) continue;
     for (const LaggardReport& laggard : report.laggards) {
+      if (laggard.group != group.id) continue;
+      if (laggard.sensor == gateway::no_sensor) {
+        return Holdup{
+            .group = group.id,
+            .kind = Kind::gateway,
+            .gateway = stream.owner,
+            .why = fmt::format("gateway '{}' {}, so it keeps {} back by {}", stream.owner,
+                               laggard.why, describe_group(group.id), describe_duration(lag))};
+      }
       const Sensor* sensor = survey.catalog->find(group.dataset)->find(laggard.sensor);
-      if (laggard.group != group.id || sensor == nullptr) continue;
+      if (sensor == nullptr) continue;
       return Holdup{
           group.id,
           Kind::sensor,
@@ -296,7 +306,7 @@ std::optional<Holdup> holdup_of_live(const Survey& survey, const Group& group,
   const bool stream_is_behind = !idle && last->held.seal - frontier_of(status) < lag / 2;
   if (stream_is_behind && lag > lag_allowed) {
     if (last->silent_for <= lag_allowed) {
-      if (std::optional<Holdup> holdup = held_by_sensor(survey, group, *stream, lag)) return holdup;
+      if (std::optional<Holdup> holdup = held_by_hold(survey, group, *stream, lag)) return holdup;
     }
     if (lag > expected) return held_by_gateway(group, *stream, last->silent_for, lag);
   }

@@ -108,7 +108,7 @@ void Feed::on_doubts(std::span<const gateway::ClockDoubt> doubts) {
 
 // P10. Records that have waited for their sensor take many turns to offer, and may still be saved.
 Instant Feed::offered_through() const {
-  const Instant waiting_from = std::min(state_.router.waiting_from(), state_.router.unseen_from());
+  const Instant waiting_from = state_.router.waiting_from();
   if (waiting_from == end_of_time) return host_.clock.retimed(offered_through_);
   const Instant read = offered_through_ != beginning_of_time ? offered_through_ : polled_from_;
   return std::min(waiting_from - 1ns, host_.clock.retimed(read));

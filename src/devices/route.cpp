@@ -178,7 +178,7 @@ Instant Router::first_arrival_on(const std::vector<RoutePtr>& routes) const {
 }
 
 Instant Router::waiting_from() const {
-  Instant from = first_arrival_on(expected_);
+  Instant from = std::min(first_arrival_on(expected_), first_arrival_on(unseen_));
   for (const Route* route : draining_) from = std::min(from, retimed(route->front().arrival));
   return from;
 }

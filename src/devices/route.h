@@ -151,12 +151,12 @@ class Router {
   // Nothing waits on admitted routes, except for the gateway's clock to be confirmed.
   bool drained() const;
 
-  // When the first record came that waits on an admitted or expected route, or `end_of_time`.
+  // P10. When the first record came that waits on an admitted, expected or unseen route, or
+  // `end_of_time`. The gateway takes its hold for this source from it.
   Instant waiting_from() const;
 
-  // P10. The same, of the routes that have come to need a decision and have yet to be looked at.
+  // The routes that have come to need a decision, and have yet to be looked at.
   // P12. Only those count whose PMU has had a sensor, which they are likely to go on with.
-  Instant unseen_from() const { return first_arrival_on(unseen_); }
   std::size_t unseen() const { return unseen_.size(); }
   void on_seen(std::size_t count);  // The first so many.
 

@@ -11,6 +11,7 @@ Context::Context(Network& host_network, Setup given, CatalogPtr first_catalog, N
   set_catalog(std::move(first_catalog));
   started_at = start.steady;
   clock_confirmed = dataset->archive;
+  if (!clock_confirmed) holds.take({HoldReason::unconfirmed_clock});
 }
 
 void Context::set_catalog(CatalogPtr latest) {

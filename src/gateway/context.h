@@ -81,6 +81,9 @@ struct Context {
   Duration grace() const;
   void log(const Event& event) const;
 
+  // The least hold, or else the clock.
+  SealHold least_of(const SealHolds& list) const { return list.least(now.steady, {.at = clock}); }
+
   // Empty if the group is not known to be of this dataset.
   Nodes roster_of(GroupId group) const;
 
@@ -171,12 +174,12 @@ struct Context {
   Uptime clock_read_at;
   bool clock_confirmed = false;  // By the nodes. Until then nothing is stamped or sealed.
   Uptime leapt_at = long_ago;
+  SealHolds holds;                      // On every stream.
+  SealHolds unread;                     // On `drained`, as of the last poll.
   Instant drained = beginning_of_time;  // Every record that had arrived by then has been offered.
   bool sources_go_first = false;        // In this turn, no backlog is replayed.
   Uptime records_awaited_at = never;  // Until then, no record could let a picture go. Of this turn.
   bool input_ended = false;
-  bool has_successor = false;   // Its sources go on, and another gateway is about to poll them.
-  bool judges_nothing = false;  // It awaits an earlier run's spool.
   bool has_memory_to_spare = false;  // Most of its buffer is free.
   bool is_out_of_memory = false;     // It has read on for causes, far past its buffer.
   bool seeks_sensors = false;  // It holds a frontier until it has reached some group of theirs.
@@ -186,10 +189,9 @@ struct Context {
   ClockDoubts* clock_doubts = nullptr;
   Registrations registrations;
 
-  // Records that seem `future`, and their sensors' later ones, until the next turn. The process may
-  // have been paused between reading its clock and taking them.
-  std::vector<Held> early;
-  bool any_doubted = false;  // Some such are still to be judged, so `drained` stays before them.
+  // Records that seem `future`, and their sensors' later ones. The process may have been paused
+  // between reading its clock and taking them, or a step of the clock may yet be followed.
+  std::vector<Held> doubted;
 
   // Takes a record that was kept for one group, whose sensor has since gone to another.
   std::function<void(Held)> reroute;

@@ -373,7 +373,7 @@ void Core::refuse(const Offer& offer) {
 }
 
 Writer::Memory Core::memory() const {
-  Writer::Memory memory{.live = (context_.early.size() + doubted_.size()) * sizeof(Held)};
+  Writer::Memory memory{.live = context_.doubted.size() * sizeof(Held)};
   for (const auto& [group, writer] : all_writers_) memory += writer->memory();
   return memory;
 }
@@ -418,6 +418,7 @@ bool Core::read_clock(Now now) {
   context_.leapt_at = reading.leapt_at.value_or(context_.leapt_at);
   if (reading.moved != Duration::zero()) note_clock_moved(reading.moved);
   if (clock_.confirmed() && !std::exchange(context_.clock_confirmed, true)) {
+    context_.holds.release(HoldReason::unconfirmed_clock);
     context_.keys.on_clock_confirmed(context_.clock, now.steady);
     if (clocked_source_ != nullptr) clocked_source_->on_clock(true);
   }
@@ -498,12 +499,12 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
 }
 
 Uptime Core::on_turn(Now now) {
-  for (const Held& early : context_.early) hear(early.offer());
+  for (const Held& early : std::span(context_.doubted).subspan(doubted_dated_)) hear(early.offer());
   // Sealing by a clock that was read after the sources would make late what came in between.
   const bool clock_moved = read_clock(now);
   if (fatal_) old_names_.reset();
   if (old_names_) old_names_->review(writers_);
-  judge_early();
+  judge_doubted();
   // And work done between the two would make arrivals seem earlier than they were.
   Uptime next = poll_sources();
   const bool news = causes_.take_news();
@@ -532,9 +533,10 @@ Uptime Core::on_turn(Now now) {
   if (gathers_until_ != never && context_.records_awaited_at > now.steady)
     next = std::min({next, gathers_until_, context_.records_awaited_at});
   if (spool_) next = std::min(next, tend_spool());
-  if (!doubted_.empty()) next = std::min(next, now.steady + full_poll_after);
+  if (!context_.doubted.empty()) next = std::min(next, now.steady + full_poll_after);
   if (clocked_source_ != nullptr && clock_doubts_.any()) clocked_source_->on_doubts(take_doubts());
-  return std::exchange(rerouted_, false) || !context_.early.empty() ? now.steady : next;
+  return std::exchange(rerouted_, false) || context_.doubted.size() > doubted_dated_ ? now.steady
+                                                                                     : next;
 }
 
 bool Core::lets_gather(const Source& source) const {
@@ -546,29 +548,29 @@ bool Core::lets_gather(const Source& source) const {
 // Sensors that step with the machine may send the frames between the two times, and only the later
 // of those show whose step it is. P11: no spool has those that wait, so the wait is short. It
 // ends by what has been read, since a gateway that was kept from its core has yet to see the rest.
-void Core::judge_early() {
-  for (Held& early : std::exchange(context_.early, {})) {
+void Core::judge_doubted() {
+  std::vector<Held>& doubted = context_.doubted;
+  for (Held& early : std::span(doubted).subspan(std::exchange(doubted_dated_, doubted.size()))) {
     Offer offer = early.offer();
     set_came(offer, context_.came(offer));
     early.waited = offer.waited;
     if (!is_untimed(early.flags)) early.flags |= unjudged;
     wall_check_.on_early(early);
-    doubted_.push_back(std::move(early));
   }
   if (wall_check_.is_open() && !fatal_) {
     for (const auto& [group, writer] : writers_) wall_check_.ask(group);
     return;
   }
-  if (doubted_.empty() || ((clock_.may_follow_step() || clock_.awaits_sensors()) &&
-                           heard_through_ < doubted_.front().arrival.earliest + Spool::patience &&
-                           !(spool_ && spool_->closing()))) {
+  if (doubted.empty() || ((clock_.may_follow_step() || clock_.awaits_sensors()) &&
+                          heard_through_ < doubted.front().arrival.earliest + Spool::patience &&
+                          !(spool_ && spool_->closing()))) {
     return;
   }
-  for (const Held& early : std::exchange(doubted_, {})) {
+  for (const Held& early : std::exchange(doubted, {})) {
     const Place* place = place_of(early.key.sensor);
     place->live().take_early(place->index, early);
   }
-  context_.any_doubted = false;
+  doubted_dated_ = 0;
   context_.drained = std::min(polled_through_, context_.clock);
 }
 
@@ -585,7 +587,8 @@ Uptime Core::poll_sources() {
   if (must_read_on(all_writers_)) buffer_limit_ = std::max(buffer_limit_, used + buffer_stretch);
   if (spool_ && spool_->closing()) buffer_limit_ += pressure();
   Uptime next = never;
-  Instant drained = context_.clock;
+  SealHolds& unread = context_.unread;
+  unread.begin_turn();
   bool pressed = false;
   const bool storage_is_slow =
       !context_.has_memory_to_spare && std::ranges::any_of(all_writers_, [](const auto& each) {
@@ -595,7 +598,7 @@ Uptime Core::poll_sources() {
   for (Polled& polled : sources_) {
     polled.is_busy = false;
     if (polled.caller) polled.caller->on_turn(storage_is_slow, context_.has_memory_to_spare);
-    bool has_more = true;
+    HoldReason reason = HoldReason::full_buffer;
     if (full()) {
       RARE_PATH("gateway: a source is pushed back");
       // P10. What is unread may be for any group, so a script does not let go of its sensors.
@@ -606,7 +609,7 @@ Uptime Core::poll_sources() {
       if (polled.caller && polled.caller->is_active()) pushed_back_ = &*polled.caller;
       told_a_wait_ = false;
       const Source::Progress progress = polled.source->poll(context_.clock, *this);
-      has_more = progress.backlog;
+      reason = progress.backlog ? HoldReason::unread : HoldReason::kept_by_source;
       const bool behind = progress.backlog || progress.offered_through != beginning_of_time;
       if (PushBack* caller = std::exchange(pushed_back_, nullptr))
         caller->on_polled(progress.backlog, shortest_lateness(*context_.dataset), now);
@@ -622,19 +625,20 @@ Uptime Core::poll_sources() {
       sources_due_at_ = std::min(sources_due_at_, due_at);
       next = std::min(next, progress.backlog ? now : std::max(due_at, now + slack));
     }
-    if (polled.caller && has_more) polled.caller->on_full(polled.drained, now);
+    if (polled.caller && reason != HoldReason::kept_by_source)
+      polled.caller->on_full(polled.drained, now);
     if (polled.caller && context_.policy.has_callers && !context_.dataset->archive) {
       const Duration age_max = recent_age_max(context_, context_.dataset->longest_lateness());
       polled.drained =
           context_.clock - polled.caller->queue().longest_wait(context_.clock, age_max);
     }
-    drained = std::min(drained, polled.drained);
-    if (polled.caller && !context_.input_ended)
-      drained = std::min(drained, polled.caller->drained());
+    unread.take({reason, polled.drained});
+    if (polled.caller && !context_.input_ended) unread.take(polled.caller->hold(now));
   }
-  polled_through_ = drained;
+  const Instant drained = polled_through_ = context_.least_of(unread).at;
   // No seal passes a record that is in doubt, and no gap or effect gives it up for lost.
-  context_.drained = context_.any_doubted ? std::min(context_.drained, drained) : drained;
+  context_.drained = context_.doubted.empty() ? drained : std::min(context_.drained, drained);
+  if (context_.drained < drained) unread.take({HoldReason::doubted, context_.drained});
   heard_through_ = now - (context_.clock - std::max(drained, context_.clock - unread_awaited_max));
   context_.sources_go_first = pressed && !full() && now < replayed_at_ + replay_gives_way_for;
   if (!context_.sources_go_first) replayed_at_ = now;
@@ -707,15 +711,15 @@ Uptime Core::drain_late() {
 
 Uptime Core::tend_spool() {
   const Uptime now = context_.now.steady;
-  if (fatal_) spool_->close();
+  if (fatal_) spool_all();
   if (now < spool_at_ && !spool_->closing()) return spool_at_;
-  if (spool_->closing()) judge_early();  // There may be no next turn.
+  if (spool_->closing()) judge_doubted();  // There may be no next turn.
   spool_at_ = now + Spool::review_every;
   const Uptime arrived_by = spool_->closing() ? now : now - Spool::patience;
   spool_->set_groups(count_groups());
   for (auto& [group, writer] : writers_) writer.spool(arrived_by);
   if (spool_->has_put_off()) spool_at_ = now;
-  const Uptime doubted_from = doubted_.empty() ? never : doubted_.front().arrival.earliest;
+  const Uptime doubted_from = doubted_dated_ > 0 ? context_.doubted[0].arrival.earliest : never;
   Spool::Pending pending{oldest_pending(), crossed_at_};
   for (const auto& [group, writer] : writers_) pending.of_group[group] = writer.oldest_pending();
   spool_->flush(std::min(arrived_by, doubted_from - 1ns), pending);
@@ -728,10 +732,19 @@ void Core::wake(Now now) {
 }
 
 // Its sources are read to the end, however full it is.
-void Core::spool_all() { spool_->close(); }
+void Core::spool_all() {
+  spool_->close();
+  if (context_.policy.shares_slot) expect_successor();
+}
+
+void Core::await_spool(bool awaits) {
+  awaits ? context_.holds.take({HoldReason::earlier_spool})
+         : context_.holds.release(HoldReason::earlier_spool);
+}
 
 void Core::end_input() {
   context_.input_ended = true;
+  if (context_.policy.shares_slot) expect_successor();
   for (auto& [group, writer] : writers_) writer.reconsider();
 }
 
@@ -749,8 +762,7 @@ bool Core::finished() const {
 }
 
 Uptime Core::oldest_pending() const {
-  const std::vector<Held>& early = doubted_.empty() ? context_.early : doubted_;
-  Uptime oldest = early.empty() ? never : early.front().arrival.earliest;
+  Uptime oldest = context_.doubted.empty() ? never : context_.doubted.front().arrival.earliest;
   if (spool_ && spool_->has_remains()) oldest = long_ago;
   for (const auto& [group, writer] : all_writers_)
     oldest = std::min(oldest, writer->oldest_pending());

@@ -74,9 +74,9 @@ class Core final : public Machine, private Intake {
   void finish();
   bool finished() const;
 
-  // Its sources go on to another gateway of this slot. So it seals no more, and `finish` leaves
-  // their streams for that one to take over.
-  void expect_successor() { context_.has_successor = true; }
+  // Another gateway of this slot gets its sources, or hears what this one no longer does. So it
+  // seals no more, and `finish` leaves their streams for that one to take over.
+  void expect_successor() { context_.holds.take({HoldReason::handover}); }
 
   // For a clean stop: writes to the spool all that has no verdict, now and from now on.
   bool has_spool() const { return spool_.has_value(); }
@@ -85,7 +85,7 @@ class Core final : public Machine, private Intake {
 
   // An earlier run has records in a spool that it still uses. Meanwhile nothing is judged or
   // sealed.
-  void await_spool(bool awaits) { context_.judges_nothing = awaits; }
+  void await_spool(bool awaits);
 
   // Offers what the spool has been given since its start.
   void take_remains();
@@ -166,7 +166,7 @@ class Core final : public Machine, private Intake {
   void recover();
   void place(const Sensor& sensor);
   const Place* place_for_leftovers(SensorId id);
-  void judge_early();
+  void judge_doubted();
   bool read_clock(Now now);
   void note_clock_moved(Duration by);
   void hear_node(GroupId group, NodeId node, Instant clock, Instant sealed, Uptime not_before);
@@ -200,7 +200,7 @@ class Core final : public Machine, private Intake {
   ClockDoubts clock_doubts_{context_};
   WallCheck wall_check_{context_, clock_};
   ClockedSource* clocked_source_ = nullptr;
-  std::vector<Held> doubted_;  // They seem `future`, but a step of the clock may yet be followed.
+  std::size_t doubted_dated_ = 0;  // How many of `Context::doubted` have had a turn.
   std::optional<Spool> spool_;
   std::optional<OldNames> old_names_;
   Causes causes_;

@@ -85,6 +85,7 @@ struct GroupState {
   // false until there are none. One with no rate may be a result that is seldom written.
   std::set<SensorId> unheard;
 
+  SealHolds holds;  // On this stream alone.
   Sensors sensors;
   Backlog backlog;
 

@@ -86,7 +86,7 @@ void GroupWriter::keep(std::uint32_t index, const Offer& offer, std::uint32_t fl
       context_.surely_came_in_time(offer, base) &&
       (!context_.setup.options.session_of || base <= context_.clock - offer.waited + ahead_slack);
   if (!came_plainly || !context_.clock_confirmed || context_.leap_midnight ||
-      context_.any_doubted || group_.sensors.hot(index).apart) [[unlikely]] {
+      !context_.doubted.empty() || group_.sensors.hot(index).apart) [[unlikely]] {
     return take_with_care(index, offer, flags, base);
   }
   group_.backlog.keep_timed(index, offer, flags, nearest_stampable(base), context_.arrival());
@@ -109,11 +109,11 @@ void GroupWriter::take_with_care(std::uint32_t index, const Offer& given, std::u
     base = *context_.leap_midnight;
   }
   if ((flags & came_in_another_boot) == 0 &&
-      ((context_.any_doubted && group_.sensors[index].doubted) ||
+      ((!context_.doubted.empty() && group_.sensors[index].doubted) ||
        (!is_untimed(flags) && context_.came_ahead(offer, base)))) {
-    context_.any_doubted = group_.sensors[index].doubted = true;
+    group_.sensors[index].doubted = true;
     group_.sensors.close_window(index);
-    context_.early.emplace_back(offer, base, context_.arrival());
+    context_.doubted.emplace_back(offer, base, context_.arrival());
   } else {
     take_judging(index, offer, base, context_.arrival());
   }
@@ -316,16 +316,18 @@ bool GroupWriter::expects_records() const {
 }
 
 bool GroupWriter::wants_stream() const {
-  if (group_.claims.stopped() || group_.stream.fatal() || stands_back_) return false;
+  if (group_.claims.stopped() || group_.stream.fatal() || has(StreamReason::old_names))
+    return false;
   if (context_.now.steady < kept_open_until_ && group_.stream.is_open()) return true;
   if (context_.spool != nullptr && context_.spool->closed()) return false;
   if (!is_quiet()) return true;
   if (finishing_) return false;
-  if (keeps_room_) return true;
+  if (has(StreamReason::room)) return true;
   // A successor may have to follow a sensor through other groups before it is back in this one.
-  if (group_.stream.opened() ? sealer_.guard().has_value() : visiting_) return true;
+  if (group_.stream.opened() ? sealer_.guard() != nullptr : has(StreamReason::visit)) return true;
   if (!group_.sensors.any_present())
-    return (group_.stream.opened() && awaits_a_sensor_) || has_a_move_to_seal(group_);
+    return (group_.stream.opened() && has(StreamReason::awaited_sensor)) ||
+           has_a_move_to_seal(group_);
   return !is_idle() || expects_times();
 }
 
@@ -339,7 +341,8 @@ void GroupWriter::keep_open_for_the_other() {
 // left as a kill would leave it, if the other of a pair or the next run has records to bring.
 void GroupWriter::leave_stream_to_the_other() {
   const bool more_will_come = (context_.policy.shares_slot && group_.sensors.any_present()) ||
-                              !Writer::is_quiet() || (context_.has_successor && expects_records());
+                              !Writer::is_quiet() ||
+                              (context_.holds.find(HoldReason::handover) && expects_records());
   if (!more_will_come || !stream().is_open() || group_.claims.stopped()) return;
   group_.stream.leave();
   on_closed();
@@ -349,7 +352,7 @@ void GroupWriter::leave_stream_to_the_other() {
 // But a stream of this one's own would keep the other from moving one here, so it only watches.
 Uptime GroupWriter::watch_the_other() {
   const Nodes replicas = stream().replicas();
-  if (!watching_ || finishing_ || replicas.empty()) return never;
+  if (!has(StreamReason::watch) || finishing_ || replicas.empty()) return never;
   if (context_.now.steady >= watch_at_) {
     watch_at_ = next_multiple(context_.now.steady, timing::ask_every);
     const Poll poll{.term = watched_term_, .idle = true};
@@ -360,12 +363,12 @@ Uptime GroupWriter::watch_the_other() {
 
 // A stream with no sensor is the other's visit, unless it may be of this one's own last run.
 void GroupWriter::on_watched(const Config& config) {
-  if (!watching_ || config.term <= watched_term_) return;
+  if (!has(StreamReason::watch) || config.term <= watched_term_) return;
   const bool is_first =
       std::exchange(watched_term_, config.term) == Term{} && acked_seal_ == beginning_of_time;
   const Stream* latest = config.latest_in(context_.slot);
   if (latest != nullptr && !latest->closed && (is_first || !latest->claims.empty()))
-    visiting_ = true;
+    set(StreamReason::visit, true);
 }
 
 void GroupWriter::start_stream() {
@@ -382,7 +385,8 @@ void GroupWriter::start_or_end_streams() {
   // A stream keeps its sensors, so an idle script lets go of them by way of a new one.
   const bool rests = is_idle() && is_quiet() && group_.sensors.any_present();
   group_.claims.set_resting(rests);
-  const bool gives_way = std::exchange(bars_a_move_, false) && is_quiet();
+  const bool gives_way = has(StreamReason::barred_move) && is_quiet();
+  set(StreamReason::barred_move, false);
   if ((rests || gives_way) && wanted && group_.stream.has_claims() && !sealer_.guard() &&
       !group_.stream.may_be_ending_an_absence()) {
     RARE_PATH("gateway: an idle script lets go");
@@ -421,7 +425,7 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
 }
 
 void GroupWriter::on_opened(const StreamWriter& writer) {
-  visiting_ = false;
+  set(StreamReason::visit, false);
   keep_open_for_the_other();
   Writer::on_opened(writer);
   acked_seal_ = writer.sent().seal;

@@ -11,6 +11,8 @@
 // It also moves sensors in and out.
 #pragma once
 
+#include <bitset>
+
 #include "gateway/late/late_lane.h"
 #include "gateway/live/live_lane.h"
 #include "gateway/live/sealer.h"
@@ -18,6 +20,16 @@
 #include "gateway/writer.h"
 
 namespace freezeframe::gateway {
+
+// What the rest of the gateway has to say on whether a group has a stream.
+enum class StreamReason : std::uint8_t {
+  visit,  // Open one: an earlier run may have left one that only a takeover closes at once.
+  watch,  // Visit whenever the other of the pair has one here.
+  room,   // Have one, so that the frontier waits for sensors that are yet to come.
+  awaited_sensor,  // Keep it, since a sensor is to move here.
+  barred_move,     // Replace it, since another writer needs one of its claims.
+  old_names,       // Have none, so that records which wait for a newer catalogue hold no frontier.
+};
 
 class GroupWriter final : public Writer {
  public:
@@ -83,21 +95,7 @@ class GroupWriter final : public Writer {
   // Between a turn's other two steps, if there is time. Gives how much work it did.
   std::size_t drain_late();
 
-  // An earlier run may have died with a stream open here, which only a takeover closes at once.
-  void visit() { visiting_ = true; }
-
-  // One of a pair visits only while the other has a stream here.
-  void watch() { watching_ = true; }
-  void set_awaits_a_sensor(bool awaits) { awaits_a_sensor_ = awaits; }
-
-  // Its stream has a claim that another writer needs, so it is to let go by way of a new one.
-  void give_way() { bars_a_move_ = true; }
-
-  // It keeps its records, but has no stream, so that they hold no frontier.
-  void stand_back(bool stands_back) { stands_back_ = stands_back; }
-
-  // For sensors that are being registered.
-  void keep_room(bool keeps) { keeps_room_ = keeps; }
+  void set(StreamReason reason, bool applies) { stream_reasons_[raw(reason)] = applies; }
 
   void spool(Uptime arrived_by);
   void shed(std::size_t bytes);
@@ -129,6 +127,7 @@ class GroupWriter final : public Writer {
 
   // ---- State ----
 
+  SealHolds& holds() { return group_.holds; }
   Sealer& sealer() { return sealer_; }
   const Sealer& sealer() const { return sealer_; }
   const Standby& standby() const { return standby_; }
@@ -163,6 +162,7 @@ class GroupWriter final : public Writer {
   void replay(Offer& offer, Instant stamp, const Arrival& arrival);
   void tend_outbox();
 
+  bool has(StreamReason reason) const { return stream_reasons_[raw(reason)]; }
   bool is_quiet() const;
   bool expects_times() const;
   bool expects_records() const;
@@ -198,12 +198,7 @@ class GroupWriter final : public Writer {
   Uptime filled_at_ = long_ago;        // The last draft that was cut for being full.
   std::uint64_t left_in_backlog_ = 0;  // By the last replay.
   Uptime kept_open_until_ = long_ago;
-  bool awaits_a_sensor_ = false;
-  bool bars_a_move_ = false;
-  bool stands_back_ = false;
-  bool keeps_room_ = false;
-  bool visiting_ = false;
-  bool watching_ = false;
+  std::bitset<raw(StreamReason::old_names) + 1> stream_reasons_;
   Term watched_term_;
   Uptime watch_at_ = long_ago;
 };

@@ -43,11 +43,12 @@ bool expects_without_holding(const Writer& writer, std::uint32_t index) {
 // P10. Another writer may carry out the move of an idle script's sensor, and the script follows the
 // note only with its next record. Until it has, the new group must wait for it too.
 void keep_room_for(const GroupWriter& from, std::uint32_t index, GroupWriter& to, Instant drained) {
-  to.keep_room(true);
+  to.set(StreamReason::room, true);
   if (!to.stream().is_open() || to.sealer().guard()) return;
   if (!from.claims().unsettled().empty()) return to.sealer().guard_seal();
   const Duration lateness = to.stream().lateness();
-  to.sealer().pin(std::min(from.sealer().safe_through(index, lateness), drained - lateness));
+  const Instant safe = std::min(from.sealer().safe_through(index, lateness), drained - lateness);
+  to.holds().take({HoldReason::move, safe});
 }
 
 }  // namespace
@@ -74,12 +75,13 @@ void Core::plan_move(SensorId sensor) {
   for (const GroupId group : context_.groups_of(sensor)) {
     if (context_.roster_of(group).empty()) continue;
     if (context_.policy.shares_slot) {
-      writer_of(group).watch();
+      writer_of(group).set(StreamReason::watch, true);
     } else if (is_sought && group != place.writer->group()) {
       GroupWriter& writer = writer_of(group);
-      writer.stream().is_open() ? writer.sealer().guard_seal() : writer.visit();
+      writer.stream().is_open() ? writer.sealer().guard_seal()
+                                : writer.set(StreamReason::visit, true);
     } else if (context_.policy.has_named_slot && !writers_.contains(group)) {
-      writer_of(group).visit();
+      writer_of(group).set(StreamReason::visit, true);
     }
   }
 }
@@ -104,9 +106,9 @@ void Core::advance_moves() {
     move = is_over ? moves_.erase(move) : std::next(move);
   }
   for (auto& [group, writer] : writers_) {
-    writer.sealer().unpin();
-    writer.set_awaits_a_sensor(false);
-    writer.keep_room(group == group_for_new_sensors_);
+    writer.holds().release(HoldReason::move);
+    writer.set(StreamReason::awaited_sensor, false);
+    writer.set(StreamReason::room, group == group_for_new_sensors_);
   }
   for (const auto& [sensor, move] : moves_) {
     if (waits(sensor, move)) continue;  // A stream with no sensor would make its group lag.
@@ -125,18 +127,17 @@ void Core::advance_moves() {
         // Another writer has taken the sensor meanwhile, and needs that claim for the move.
         if (context_.policy.is_short_lived &&
             from.writer->sensors()[from.index].claim == SensorState::Claim::denied)
-          to.give_way();
+          to.set(StreamReason::barred_move, true);
       }
     }
     // A standby's stream there would keep the other from making the move.
     if (listed != writers_.end() && !from.writer->stream().standing_by())
-      listed->second.set_awaits_a_sensor(true);
+      listed->second.set(StreamReason::awaited_sensor, true);
     if (move.to.writer != nullptr && move.after) move.to.writer->wake();  // A script is not idle.
     if (!move.after) continue;
-    move.to.live().sealer().pin(*move.after);
-    if (from.writer->sensors()[from.index].presence == Presence::here) {
-      from.live().sealer().pin(*move.after);
-    }
+    move.to.live().holds().take({HoldReason::move, *move.after});
+    if (from.writer->sensors()[from.index].presence == Presence::here)
+      from.live().holds().take({HoldReason::move, *move.after});
   }
 }
 
@@ -230,23 +231,26 @@ bool Core::advance(SensorId sensor, Move& move) {
 bool Core::lift_guards() {
   bool guarded = false;
   for (auto& [group, writer] : writers_) {
-    const std::optional<Instant> floor = writer.sealer().guard();
+    const SealHold* guard = writer.sealer().guard();
+    if (!guard) continue;
     const auto knows = [&](const auto& each) {
-      return each.second.standby().knows_moves_through(*floor);
+      return each.second.standby().knows_moves_through(guard->at - 1ns);
     };
     const auto may_come = [&, &here = group](const auto& each) {
       return each.first != here && !knows(each) && each.second.has_unloaded_sensor_of(here);
     };
-    if (!floor) continue;
-    const bool known = std::ranges::all_of(writers_, knows);
-    if (known || (writer.sealer().guard_is_old() && std::ranges::none_of(writers_, may_come))) {
-      writer.sealer().lift_guard();
-    } else if (writer.sealer().guard_is_old()) {
-      for (const auto& each : writers_) {
-        if (may_come(each)) short_cut_.seek(each.second, writer);
-      }
+    const bool is_old = guard->deadline == never || context_.now.steady >= guard->deadline;
+    if (std::ranges::all_of(writers_, knows) ||
+        (is_old && std::ranges::none_of(writers_, may_come))) {
+      writer.holds().release(HoldReason::guard);
+      continue;
     }
-    guarded = guarded || writer.sealer().guard();
+    guarded = true;
+    if (!is_old) continue;
+    writer.holds().take({HoldReason::guard, guard->at, never});
+    for (const auto& each : writers_) {
+      if (may_come(each)) short_cut_.seek(each.second, writer);
+    }
   }
   context_.seeks_sensors = guarded && std::ranges::any_of(writers_, [](const auto& each) {
                              const GroupWriter& writer = each.second;

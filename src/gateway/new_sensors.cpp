@@ -18,7 +18,7 @@ Uptime Core::keep_room_for_new_sensors() {
   const Uptime slow_at = context_.registrations.slow_at(now);
   if (now < slow_at || context_.dataset->archive) {
     if (const std::optional<GroupId> kept = std::exchange(group_for_new_sensors_, {}))
-      writer_of(*kept).keep_room(false);
+      writer_of(*kept).set(StreamReason::room, false);
     return now < slow_at ? slow_at : never;
   }
   if (group_for_new_sensors_) return never;
@@ -30,7 +30,7 @@ Uptime Core::keep_room_for_new_sensors() {
     if (!group_for_new_sensors_ || (own != writers_.end() && own->second.stream().is_open()))
       group_for_new_sensors_ = id;
   }
-  if (group_for_new_sensors_) writer_of(*group_for_new_sensors_).keep_room(true);
+  if (group_for_new_sensors_) writer_of(*group_for_new_sensors_).set(StreamReason::room, true);
   return never;
 }
 

@@ -105,7 +105,7 @@ void OldNames::review(std::map<GroupId, GroupWriter>& writers) {
   waits_since_ = is_behind ? std::min(waits_since_, context_.now.steady) : never;
   for (auto& [group, writer] : writers) {
     if (is_behind) writer.doubt_names(true);
-    writer.stand_back(is_behind && stands_back);
+    writer.set(StreamReason::old_names, is_behind && stands_back);
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/host.h"
+#include "gateway/seal_holds.h"
 
 namespace freezeframe::gateway {
 
@@ -33,8 +33,10 @@ class Registrations {
   // When it turns out that the directory is in trouble.
   Uptime slow_at(Uptime now) const { return is_active(now) ? began_at_ + slow_after : never; }
 
-  // No record that still waits came before this.
-  Instant waiting_since(Uptime now) const { return is_active(now) ? waiting_since_ : end_of_time; }
+  // No record that still waits came before its instant.
+  SealHold hold() const {
+    return {HoldReason::registration, waiting_since_, under_way_ > 0 ? never : until_};
+  }
 
  private:
   static constexpr Duration slow_after = 20ms;

@@ -42,8 +42,9 @@ Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_f
 
 // Reading on may be what brings the cause for which everything waits.
 bool Writer::may_judge(std::size_t blocked_bytes) const {
-  return group_.stream.is_open() && loaded_ && !context_.judges_nothing && !doubts_names_ &&
-         !group_.is_saturated() && (has_room_in_lines(blocked_bytes) || questions_.want_input());
+  return group_.stream.is_open() && loaded_ && !doubts_names_ && !group_.is_saturated() &&
+         !context_.holds.find(HoldReason::earlier_spool) &&
+         (has_room_in_lines(blocked_bytes) || questions_.want_input());
 }
 
 bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {

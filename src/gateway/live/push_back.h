@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/host.h"
 #include "freezeframe/offer.h"
+#include "gateway/seal_holds.h"
 
 namespace freezeframe::gateway {
 
@@ -41,8 +41,11 @@ class PushBack {
 
   bool is_active() const { return pushed_ || drained_ != end_of_time; }
 
-  // The source counts as read up to this at most.
-  Instant drained() const { return std::min(drained_, pushed_ ? pushed_at_ : end_of_time); }
+  // The source counts as read up to this at most. A deadline counts only once it has been polled.
+  SealHold hold(Uptime now) const {
+    return {HoldReason::pushed_back, std::min(drained_, pushed_ ? pushed_at_ : end_of_time),
+            pushed_ || now >= until_ ? never : until_};
+  }
 
  private:
   // A later push than the one that the hold is for.

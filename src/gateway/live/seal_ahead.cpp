@@ -96,7 +96,7 @@ std::optional<SealAhead::Plan> SealAhead::look_at_sensors() {
   }
   const Duration until_late = next_report + group_.stream.lateness() - context_.clock;
   if (until_late <= 0ns || context_.input_ended || !group_.backlog.empty() ||
-      group_.waiting.seal_limit() != end_of_time ||
+      group_.waiting.hold().at != end_of_time ||
       group_.drafts.unacked_batches() >= unacked_batches_max) {
     return std::nullopt;
   }

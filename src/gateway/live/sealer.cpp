@@ -35,18 +35,47 @@ constexpr Duration handed_on_within_max = 250ms;
 // P10. A rival may be dead, and its sensors then come here with their records. It holds the
 // frontier until then, for as long as its group is out, so a seal far past that would only make
 // them late.
-Instant limit_by_rivals(GroupState& group) {
-  Instant oldest = end_of_time;
-  for (const std::uint32_t index : group.claims.unsettled()) {
-    if (group.sensors[index].rival)
-      oldest = std::min(oldest, Waiting::hold_of(group.waiting.line_of(index)));
-  }
-  if (oldest == end_of_time) return end_of_time;
-  // It may be this very seal that holds the frontier, at a floor that is far in the past.
+void hold_for_rivals(GroupState& group) {
   const StreamWriter& writer = *group.stream.writer();
-  return std::max(std::max(writer.stable(), writer.config()->bound) + lead_over_rivals,
-                  oldest - lead_over_rivals);
+  for (const std::uint32_t index : group.claims.unsettled()) {
+    const Instant oldest = Waiting::hold_of(group.waiting.line_of(index));
+    if (oldest == end_of_time || !group.sensors[index].rival) continue;
+    // It may be this very seal that holds the frontier, at a floor that is far in the past.
+    const Instant least = std::max(writer.stable(), writer.config()->bound) + lead_over_rivals;
+    const Instant at = std::max(least, oldest - lead_over_rivals);
+    group.holds.take({HoldReason::rival, at, never, group.sensors[index].id});
+  }
 }
+
+// A seal that is this near the clock explains no lag that `status` would mention.
+constexpr Duration unreported_lag_max = 10ms;
+
+// By reason. Each follows the name of the hold's sensor, or else of the gateway.
+constexpr auto hold_texts = std::to_array<std::string_view>({
+    "waits for the nodes to confirm its clock",
+    "waits for an earlier run to let go of its spool",
+    "is stopping, and leaves its stream to a successor",
+    "waits for its caller to hand on what it kept during an outage",
+    "is moving a sensor between groups",
+    "is checking whether an earlier writer moved a sensor",
+    "is starting, and has yet to hear the sensors that its spool names",
+    "waits for the directory to register a sensor",
+    "waits for another writer to let go of it",
+    "waits to be taken on, or to move",
+    "waits for the look-up of a key",
+    "waits for a record of lower number",
+    "waits for a cause",
+    "has a full buffer, and cannot read its sources",
+    "is behind in reading its sources",
+    "has records that wait in a source, such as frames of a sensor that is not yet registered",
+    "waits for a caller that it had pushed back",
+    "has records that are ahead of its clock, and is checking that clock",
+    "has a backlog",
+    "has not reported, so the seal waits out the lateness",
+    "may report out of order, so the seal waits out the lateness",
+    "is the last to report",
+});
+static_assert(hold_texts.size() == raw(HoldReason::clock));
 
 // After an outage of both, the directory needs a stream and its log before it answers.
 constexpr Duration directory_follows_within = 2s;
@@ -74,13 +103,13 @@ bool any_released(const Sensors& sensors) {
 
 }  // namespace
 
+// Just past the floor, so that two groups with one floor do not wait for each other.
 void Sealer::guard_seal() {
-  guard_ = guard_.value_or(seal());
-  guard_ends_at_ = context_.now.steady + context_.grace();
+  group_.holds.take({HoldReason::guard, seal() + 1ns, context_.now.steady + context_.grace()});
 }
 
 void Sealer::on_opened() {
-  guard_.reset();
+  group_.holds.release(HoldReason::guard);
   guard_seal();
   pacer_.on_opened();
   on_acked();
@@ -109,31 +138,27 @@ Duration Sealer::lateness() const {
   return yields ? 0ns : stream.lateness();
 }
 
-Instant Sealer::least_reported() {
-  return group_.sensors.least_reported(std::max(seal(), waited_out()));
-}
-
-// The other of a pair hears what comes once this one has stopped listening, and should take over.
-bool Sealer::hands_over() const {
-  if (context_.has_successor) return true;
-  return context_.policy.shares_slot &&
-         (context_.input_ended || (context_.spool != nullptr && context_.spool->closing()));
+Instant Sealer::least_reported(Instant waited_out) {
+  return group_.sensors.least_reported(std::max(seal(), waited_out));
 }
 
 // P10. A script that is backfilling waits for its verdicts, so an outage stops its caller however
 // much room there is. P12: acks that are merely slow let the seal catch up between two such waits.
 void Sealer::watch_backfill() {
-  if (!group_.had_recent || group_.late.empty() || cut_at_ < held_until_) return;
+  const SealHold* last = group_.holds.find(HoldReason::backfill);
+  if (!group_.had_recent || group_.late.empty() || (last && cut_at_ < last->deadline)) return;
   const Duration silence = deaf_after + 2 * context_.round_trip.value_or(0ns);
   if (group_.drafts.unacked_for(silence) && context_.now.steady >= acked_at_ + silence)
-    held_until_ = never;
+    group_.holds.take({HoldReason::backfill});
 }
 
 void Sealer::on_acked() {
   if (!is_being_acked()) resumed_at_ = context_.now.steady;
   acked_at_ = context_.now.steady;
-  if (held_until_ == never)
-    held_until_ = acked_at_ + std::clamp(lateness(), handed_on_within_min, handed_on_within_max);
+  const SealHold* hold = group_.holds.find(HoldReason::backfill);
+  if (!hold || hold->deadline != never) return;
+  const Duration wait = std::clamp(lateness(), handed_on_within_min, handed_on_within_max);
+  group_.holds.take({hold->reason, hold->at, acked_at_ + wait});
 }
 
 bool Sealer::is_being_acked() const {
@@ -142,49 +167,66 @@ bool Sealer::is_being_acked() const {
 
 // The directory's outage must stop no picture, so a reader that waits comes first. But a group that
 // was out too may share the directory's nodes, and be back a little sooner.
-Instant Sealer::limit_by_registrations() {
+void Sealer::hold_for_registrations() {
   const Uptime now = context_.now.steady;
-  const Instant since = context_.registrations.waiting_since(now);
-  if (since == end_of_time) return end_of_time;
-  const Instant limit = since - group_.stream.lateness();
+  SealHold hold = context_.registrations.hold();
+  if (now >= hold.deadline) return;
+  const Instant since = std::exchange(hold.at, hold.at - group_.stream.lateness());
   const Instant awaited = group_.stream.writer()->awaited();
-  if (awaited != end_of_time && awaited > limit && is_being_acked() &&
-      now >= resumed_at_ + directory_follows_within)
+  if (awaited != end_of_time && awaited > hold.at && is_being_acked() &&
+      now >= resumed_at_ + directory_follows_within && least_hold().at != beginning_of_time)
     passed_registration_ = since;
-  return since == passed_registration_ ? end_of_time : limit;
+  if (since != passed_registration_) group_.holds.take(hold);
 }
 
-Instant Sealer::furthest_seal() {
-  if (context_.now.steady < held_until_) return seal();
-  if (hands_over() || !context_.clock_confirmed || context_.judges_nothing) return seal();
-  if (may_be_starting(context_, context_.grace()) && any_released(group_.sensors)) return seal();
-  const Instant reached = std::max(least_reported(), waited_out());
-  const Instant limit =
-      std::min({group_.waiting.seal_limit(), limit_by_rivals(group_), limit_by_registrations()});
-  // Just past the floor, so that two groups with one floor do not wait for each other.
-  const Instant guarded = guard_ ? *guard_ + 1ns : end_of_time;
-  return std::max(seal(), std::min({reached, context_.clock, limit, pin_, guarded}));
+// A record that has yet to be judged, or to come, is above what its sensor has reported. If it is
+// on time, it is also within the lateness of its arrival. The longer wait gives the reason.
+void Sealer::hold_for_input() {
+  const Instant drained = group_.backlog.timed_drained();
+  const Instant waited = drained - lateness();
+  const Instant at = std::max({seal(), waited, least_reported(waited)});
+  HoldReason reason = at == waited ? HoldReason::lateness : HoldReason::last_report;
+  if (at < context_.clock && context_.clock - drained > drained - at)
+    reason = drained < context_.drained ? HoldReason::backlog
+                                        : context_.least_of(context_.unread).reason;
+  group_.holds.take({reason, at});
+}
+
+void Sealer::renew_holds() {
+  group_.holds.begin_turn();
+  const Duration grace = context_.grace();
+  if (may_be_starting(context_, grace) && any_released(group_.sensors))
+    group_.holds.take({.reason = HoldReason::leftovers, .deadline = context_.started_at + grace});
+  hold_for_registrations();
+  hold_for_rivals(group_);
+  group_.holds.take(group_.waiting.hold());
+  hold_for_input();
+}
+
+SealHold Sealer::least_hold() const {
+  return group_.holds.least(context_.now.steady, context_.least_of(context_.holds));
 }
 
 Pacer::State Sealer::pace(bool prompt) {
-  const Instant held_at = std::min(questions_.seal_held_at(), context_.clock) + lateness();
+  const Duration lateness = this->lateness();
+  const Instant held_at = std::min(questions_.seal_held_at(), context_.clock) + lateness;
   const Instant stuck_at = std::max(std::min(group_.backlog.drained(), held_at), seal());
-  const Duration stuck_behind = prompt || guard_ || questions_.counts_an_absence()
+  const Duration stuck_behind = prompt || guard() || questions_.counts_an_absence()
                                     ? 0ns
                                     : std::max(context_.clock - stuck_at, group_.drafts.waited());
   prompt = prompt || group_.drafts.open().large() || questions_.come_slowly();
   return {
       seal(),
       group_.stream.writer()->awaited(),
-      least_reported(),
-      lateness(),
+      least_reported(group_.backlog.timed_drained() - lateness),
+      lateness,
       group_.drafts.unacked_batches(),
       prompt || (context_.policy.has_callers && !group_.drafts.open().empty()),
       group_.drafts.open().urgent(),
       questions_.want_a_batch(),
       group_.is_saturated() && group_.drafts.open().empty(),
       group_.stream.writer()->is_deaf(context_.now.steady),
-      group_.waiting.seal_limit() <= seal(),
+      group_.waiting.hold().at <= seal(),
       std::max(context_.clock - std::max(group_.backlog.drained(), seal()), group_.drafts.waited()),
       writers_,
       stuck_behind};
@@ -201,9 +243,13 @@ Uptime Sealer::cut_if_due(bool prompt) {
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
-  if (hands_over() && context_.policy.shares_slot && group_.drafts.open().empty()) return never;
+  // The other of a pair should take over.
+  if (context_.policy.shares_slot && context_.holds.find(HoldReason::handover) &&
+      group_.drafts.open().empty())
+    return never;
+  renew_holds();
   const Pacer::State state = pace(prompt);
-  const Instant reachable = furthest_seal();
+  const Instant reachable = std::max(seal(), least_hold().at);
   // Replicas close the stream of a writer that cannot hear and holds the frontier, but only those
   // that its batches reach can know of that. So after a whole grace it falls silent.
   if (reachable == seal() &&
@@ -228,7 +274,7 @@ Uptime Sealer::cut_if_due(bool prompt) {
 // Gives when the next batch is due, if this or an earlier turn has sealed ahead.
 std::optional<Uptime> Sealer::seal_ahead(const Pacer::State& state, Instant reachable) {
   const std::optional<SealAhead::Plan> plan = ahead_.plan();
-  if (is_waited_for(state) || guard_ || pin_ != end_of_time) return std::nullopt;
+  if (is_waited_for(state) || guard() || group_.holds.find(HoldReason::move)) return std::nullopt;
   if (plan) {
     RARE_PATH("gateway: sealed ahead");
     cut(plan->seal, plan->quiet_until);
@@ -245,6 +291,12 @@ void Sealer::cut_unsealed() {
 }
 
 void Sealer::cut(Instant seal, std::optional<Uptime> quiet_until) {
+  if (seal > this->seal()) {
+    const Instant waited = waited_out();
+    CHECK(group_.waiting.is_above(seal), "P10: a seal would pass a record that waits in a line");
+    CHECK(quiet_until ? group_.backlog.empty() : seal <= std::max(waited, least_reported(waited)),
+          "P10: a seal would pass an on-time record that is still to be judged");
+  }
   cut_at_ = context_.now.steady;
   quiet_until_ = quiet_until;
   group_.stream.writer()->set_sealed_ahead(quiet_until.has_value());
@@ -312,20 +364,20 @@ void Sealer::make_way() {
 
 std::optional<LaggardReport> Sealer::laggard() const {
   if (!group_.stream.is_open()) return std::nullopt;
-  const Instant anyway = waited_out();
-  for (const Waiting::Line& line : std::as_const(group_.waiting).lines()) {
-    if (Waiting::hold_of(&line) > anyway) continue;
-    return LaggardReport{
-        group_.id, group_.sensors[line.index].id,
-        group_.sensors.holds(line.index) ? "waits for a cause" : "waits to be taken on"};
+  SealHold hold = least_hold();
+  const Duration lag = context_.clock - std::max(hold.at, seal());
+  // Batches that are slow to be acked may keep the frontier much further back than any hold.
+  if (lag <= unreported_lag_max || group_.drafts.unacked_for(2 * lag + deaf_after))
+    return std::nullopt;
+  // Finding the slowest sensor takes too long for each turn.
+  if (const auto slowest = group_.sensors.slowest();
+      slowest && hold.reason >= HoldReason::lateness) {
+    hold.sensor = group_.sensors[*slowest].id;
+    if (!group_.sensors[*slowest].rising) hold.reason = HoldReason::not_rising;
+    if (const Waiting::Line* line = group_.waiting.line_of(*slowest))
+      hold.reason = reason_for(line->wait);
   }
-  const std::optional<std::uint32_t> slowest = group_.sensors.slowest();
-  if (!slowest || group_.sensors.reported(*slowest) > anyway) return std::nullopt;
-  const SensorState& sensor = group_.sensors[*slowest];
-  return LaggardReport{group_.id, sensor.id,
-                       sensor.rising
-                           ? "has not reported, so the seal waits out the lateness"
-                           : "may report out of order, so the seal waits out the lateness"};
+  return LaggardReport{group_.id, hold.sensor, std::string(hold_texts.at(raw(hold.reason)))};
 }
 
 }  // namespace freezeframe::gateway

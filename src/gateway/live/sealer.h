@@ -17,7 +17,7 @@ class Sealer {
 
   void on_opened();
   void on_acked();
-  void on_closed() { guard_.reset(); }
+  void on_closed() { group_.holds.release(HoldReason::guard); }
 
   // `prompt` if the writer has reasons of its own to want acks soon.
   Uptime cut_if_due(bool prompt);
@@ -39,20 +39,14 @@ class Sealer {
     return company_.is_quick(context_, *group_.stream.writer()->config());
   }
 
-  // The sensor that is keeping the seal furthest back, and why.
+  // What the least hold is for, unless the seal keeps up with the clock.
   std::optional<LaggardReport> laggard() const;
-
-  // The seal goes no further while a move into or out of this group is under way.
-  void pin(Instant pin) { pin_ = std::min(pin_, pin); }
-  void unpin() { pin_ = end_of_time; }
 
   // An earlier writer may have moved a sensor here, at or before the floor, that is still
   // thought to be elsewhere. Until that is ruled out, the seal stays by this floor: for a
   // grace at most, unless the catalogue shows such a move.
-  std::optional<Instant> guard() const { return guard_; }
-  bool guard_is_old() const { return context_.now.steady >= guard_ends_at_; }
   void guard_seal();
-  void lift_guard() { guard_.reset(); }
+  const SealHold* guard() const { return group_.holds.find(HoldReason::guard); }
 
   // Falls silent now and then, for long enough that the other of the pair takes over if it can.
   void make_way();
@@ -62,12 +56,13 @@ class Sealer {
   Instant seal() const { return group_.drafts.seal(); }
   Instant waited_out() const { return group_.backlog.timed_drained() - lateness(); }
   Duration lateness() const;
-  bool hands_over() const;
   void watch_backfill();
   bool is_being_acked() const;
-  Instant limit_by_registrations();
-  Instant least_reported();
-  Instant furthest_seal();
+  Instant least_reported(Instant waited_out);
+  void renew_holds();
+  void hold_for_registrations();
+  void hold_for_input();
+  SealHold least_hold() const;
   Pacer::State pace(bool prompt);
   std::optional<Uptime> seal_ahead(const Pacer::State& state, Instant reachable);
   void cut(Instant seal, std::optional<Uptime> quiet_until = {});
@@ -82,15 +77,11 @@ class Sealer {
   SealAhead ahead_{group_};
   std::optional<Uptime> quiet_until_;  // If the last batch was sealed ahead.
   mutable Company company_;
-  Instant pin_ = end_of_time;
-  std::optional<Instant> guard_;
-  Uptime guard_ends_at_;
   Uptime cut_at_ = long_ago;
   Uptime acked_at_ = long_ago;
   Uptime resumed_at_ = long_ago;               // The first ack after an outage.
-  Instant passed_registration_ = end_of_time;  // Its `waiting_since`.
-  Uptime held_until_ = long_ago;      // For a script's caller. While its group is silent, `never`.
-  std::set<std::uint32_t> arrivals_;  // That are still to be noted.
+  Instant passed_registration_ = end_of_time;  // The instant of its hold.
+  std::set<std::uint32_t> arrivals_;           // That are still to be noted.
   std::uint32_t tend_next_ = 0;
   int writers_ = 1;  // That hold the frontier.
   Term counted_in_;

@@ -163,15 +163,22 @@ Instant Waiting::seal_limit_of(const Line* line) const {
 }
 
 // A sensor that another writer has is in that writer's seal.
-Instant Waiting::seal_limit() const {
-  Instant limit = end_of_time;
+SealHold Waiting::hold() const {
+  SealHold least{.at = end_of_time};
   for (const Line& line : lines()) {
     // This runs in every turn, so most lines are passed by without their sensor's whole state.
     const bool ready = sensors_.hot(line.index).window.is_saving();
-    if (ready && line.hold_ - correction_error >= limit) continue;
-    if (!sensors_[line.index].rival) limit = std::min(limit, seal_limit_of(&line));
+    if (ready && line.hold_ - correction_error >= least.at) continue;
+    const SensorState& sensor = sensors_[line.index];
+    const Instant limit = sensor.rival ? end_of_time : seal_limit_of(&line);
+    if (limit < least.at) least = {reason_for(line.wait), limit, never, sensor.id};
   }
-  return limit;
+  return least;
+}
+
+bool Waiting::is_above(Instant seal) const {
+  return std::ranges::all_of(
+      lines(), [&](const Line& line) { return line.hold_ > seal || sensors_[line.index].rival; });
 }
 
 const Held* Waiting::oldest_effect() const {

@@ -15,6 +15,11 @@ enum class Wait : std::uint8_t {
   cause,
 };
 
+constexpr HoldReason reason_for(Wait wait) {
+  using enum HoldReason;
+  return std::array{backlog, claim, look_up, gap, cause}[raw(wait)];
+}
+
 class Waiting {
  public:
   // In order of arrival or, within a session, of number.
@@ -92,8 +97,11 @@ class Waiting {
   }
 
   // The seal may go no further, for all lines or for one.
-  Instant seal_limit() const;
+  SealHold hold() const;
   Instant seal_limit_of(const Line* line) const;
+
+  // Whether no record here would be late behind this seal, but for those of rivals' sensors.
+  bool is_above(Instant seal) const;
 
   // The least base time that holds the seal.
   static Instant hold_of(const Line* line) { return line != nullptr ? line->hold_ : end_of_time; }

@@ -138,7 +138,8 @@ export class Health {
       if (!error && age < TRUSTED_MS) return ["Asking the cluster…", ""];
       return [`Records cannot be read: ${error?.message ?? "there is no answer"}`, "bad"];
     }
-    const doubts = warnings.length + (held ? 1 : 0);
+    const onTime = held?.kind === "sensor" && lag < lateness;
+    const doubts = warnings.length + (held && !onTime ? 1 : 0);
     const also = [...ailing(nodes), ...(doubts ? [counted(doubts, "warning")] : [])].map((each) => ` · ${each}`).join("");
     if (this.archive) return [`A finished archive${also}`, also ? "warn" : ""];
     const { last, stable } = this.bounds;

@@ -170,6 +170,38 @@ TEST_F(Diagnose, NamesTheSensorThatUsesUpALongLateness) {
   EXPECT_EQ(diagnosis().held_by.value().sensor, "pmu-7");
 }
 
+TEST_F(Diagnose, GivesTheReasonOfAHoldThatIsNoSensors) {
+  set_lag(200ms);
+  survey.reports = {{.dataset = "live",
+                     .gateway = "north",
+                     .laggards{{group, SensorId{UINT32_MAX}, "has a full buffer"}}}};
+  EXPECT_EQ(diagnosis().held_by.value().kind, Holdup::Kind::gateway);
+  EXPECT_THAT(diagnosis().held_by.value().why, HasSubstr("gateway 'north' has a full buffer"));
+}
+
+TEST_F(Diagnose, NamesTheLastSensorToReportOnTimeButWarnsOfNone) {
+  constexpr GroupId other{1};
+  Catalog catalog = *survey.catalog;
+  catalog.groups[other] = {other, "live", Group::State::ready, catalog.groups[group].roster};
+  catalog.datasets["live"].groups.push_back(other);
+  catalog.datasets["live"].lateness = 1s;
+  catalog.datasets["live"].sensors.push_back({.id = SensorId{1}, .name = "pmu-8", .group = other});
+  survey.catalog = std::make_shared<Catalog>(catalog);
+  for (auto& [node, each] : survey.status[group]) each.config->settings.lateness = 1s;
+  survey.reports = {{.dataset = "live",
+                     .gateway = "north",
+                     .laggards{{group, {}, "is the last"}, {other, SensorId{1}, "is the last"}}}};
+  for (const Duration lag : {40ms, 1000ms}) {
+    set_lag(lag);
+    survey.status[other] = survey.status[group];
+    set_lag(lag + 1ms);
+    EXPECT_EQ(diagnosis().held_by.value().sensor, "pmu-7");
+    EXPECT_EQ(diagnosis().groups[1].holdup.has_value(), lag >= 1s);
+    EXPECT_THAT(diagnosis().warnings,
+                testing::Contains(HasSubstr("pmu-8")).Times(lag >= 1s ? 1 : 0));
+  }
+}
+
 TEST_F(Diagnose, NamesAGroupWithNoSensorsThatUsesUpALongLateness) {
   constexpr GroupId empty{1};
   Catalog catalog = *survey.catalog;
@@ -184,6 +216,11 @@ TEST_F(Diagnose, NamesAGroupWithNoSensorsThatUsesUpALongLateness) {
   set_lag(1ms);
   EXPECT_EQ(diagnosis().held_by.value().group, empty);
   EXPECT_THAT(diagnosis().held_by.value().why, HasSubstr("group 1 has no sensors"));
+  set_lag(40ms);
+  survey.reports = {{.dataset = "live", .gateway = "north", .laggards{{group, {}, "is the last"}}}};
+  EXPECT_EQ(diagnosis().held_by.value().group, empty);
+  survey.reports = {};
+  set_lag(1ms);
 
   catalog.datasets["live"].sensors.push_back({.name = "out-of-service", .group = empty});
   survey.catalog = std::make_shared<Catalog>(catalog);

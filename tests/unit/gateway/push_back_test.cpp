@@ -107,8 +107,8 @@ TEST(RepeatedPushes, DoNotKeepTheHoldOfTheFirstForGood) {
     const Offer recent{.time = SensorTime{(start + at + 10ms).time_since_epoch()}};
     push_back.on_offers({&recent, 1}, start + at + 20ms, 2ms);
     push_back.on_polled(false, 2ms, Uptime{at + 20ms});
-    EXPECT_LE(push_back.drained(), start + at);
-    ASSERT_GT(push_back.drained(), start + at - 1s);
+    EXPECT_LE(push_back.hold(Uptime{at + 20ms}).at, start + at);
+    ASSERT_GT(push_back.hold(Uptime{at + 20ms}).at, start + at - 1s);
   }
 }
 
