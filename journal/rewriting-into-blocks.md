@@ -3,6 +3,8 @@
 **The problem.** Rewriting took 31% of all CPU on `real-fleet`: about 250 ns a record on each of three replicas. Each batch was decoded into a table, copied into a page, sorted by time,
 copied again, sorted by sensor, gathered a value at a time, hashed again, and scanned for bounds. Each long run was also compressed with zstd, mostly in vain, and each block was decoded again for its index.
 
+[The second format of block](the-second-block-format.md) has a later profile, and what has changed since.
+
 **The roofline.** A record is 25 bytes in the log and 15 in a block. The kernel must copy both, and find and later free a page for every 270 records. Packing alone takes 2.6 ns in a program
 that chooses no predictor. The goal was 25 ns on each replica, kernel included. **It is missed;** the table below shows where the time goes.
 
