@@ -25,8 +25,12 @@ bool Replica::admits(Peer from, const Message& message, Now now) {
   if (outlived() || !lives_.admits(from, message, now)) return false;
   if (!stopped_) lives_.learn(from, message);
   if (is_node(from)) canvass_.overhear(node_of(from), message, now);
+  const auto* chunk = std::get_if<FileChunk>(std::get_if<CopyMessage>(&message.body));
+  // The tier's vouchers come from the directory's writer, which need not be a peer of this group.
+  const bool only_vouches = chunk != nullptr && !chunk->facts && !chunk->vouchers.empty() &&
+                            state_.group != directory_group;
   const bool brings_data = std::get_if<Fetched>(std::get_if<GroupMessage>(&message.body)) ||
-                           std::get_if<FileChunk>(std::get_if<CopyMessage>(&message.body));
+                           (chunk != nullptr && !only_vouches);
   return !brings_data || peers_.may_copy_from(node_of(from));
 }
 

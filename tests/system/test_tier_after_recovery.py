@@ -55,6 +55,21 @@ def test_the_cuts_are_those_of_the_recovered_history(site: Site, runs_on: bool) 
         Program.close(away)
 
 
+def test_a_recovered_group_joins_the_branch_that_a_restart_begins(site: Site) -> None:
+    cluster = site.cluster(store := site.folder(), groups=2)
+    cluster("dataset", "set", "live", "--tier", store.url)
+    await_cut(cluster, store, now())
+    kill_nodes(cluster, 3, 4, 5)
+    cluster.wipe(3)
+    cluster.wipe(4)
+    start_nodes(cluster, 3, 4, 5)
+    eventually(lambda: cluster("recover", "--trust-disks"))
+    await_cut(cluster, store, now())
+    kill_nodes(cluster, *range(6))
+    start_nodes(cluster, *range(6))
+    await_cut(cluster, store, now())
+
+
 @pytest.mark.parametrize("was_replaced", [True, False])
 def test_a_span_that_comes_back_without_its_objects_has_expired(
         site: Site, was_replaced: bool) -> None:
