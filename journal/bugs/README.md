@@ -366,6 +366,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
 - [A starved pair stored records and told nobody](a-starved-pair-gave-no-verdicts.md)
 - [A step back hid in the delay that it had swollen](a-step-back-hid-in-its-own-spread.md)
+- [A step forward of the wall clock made waiting frames `future`](a-step-forward-made-waiting-frames-future.md)
 - [A step in the console passed over records](console-step.md)
 - [A step of every clock by over 2 s made frames late](a-step-of-seconds-made-frames-late.md)
 - [A step of the machine's clock made every record late](a-step-of-the-machines-clock-made-every-record-late.md)

@@ -7,6 +7,7 @@
 
 #include "devices/arrival_clock.h"
 #include "devices/datagrams.h"
+#include "devices/packet_stamps.h"
 #include "devices/places.h"
 #include "devices/tcp_arrivals.h"
 #include "formats/c37/stream.h"
@@ -220,6 +221,7 @@ class Link {
   Instant rest_limit_;
   bool drained_ = true;
   Instant drained_at_ = beginning_of_time;
+  PacketStamps stamps_;
   bool buffer_capped_ = false;
   std::uint32_t socket_drops_ = 0;
   Uptime count_drops_at_ = long_ago;

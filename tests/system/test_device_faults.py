@@ -8,6 +8,7 @@ from datetime import datetime
 from pathlib import Path
 
 import pytest
+from clocks import Clock
 from gateways import (MakeDevice, assert_all_kept, checking, kept, listing, metric, number_of,
                       sensors, settings, start, stop, stored, wait_for_frames, with_metrics)
 from harness import Cluster, eventually, pause_process, private_host
@@ -177,6 +178,20 @@ def test_pauses_reject_nothing_as_future(patient: Cluster, make_device: MakeDevi
             gateway.send_signal(signal.SIGCONT)
             time.sleep(0.0002)  # It is still reading what came meanwhile.
         wait_for_frames(devices[0])
+        assert stop(gateway)[0]["rejected"] == 0
+
+
+def test_nor_do_they_while_the_wall_clock_is_past_the_kernels_stamps(
+        patient: Cluster, make_device: MakeDevice) -> None:
+    """So it is for the packets that have waited through a step forward."""
+    device = make_device(delay=0)
+    gateway = start(patient, listing(device), env=patient.env | Clock(patient.dir, 30).env)
+    with checking(patient, device):
+        for _ in range(3):
+            gateway.send_signal(signal.SIGSTOP)
+            time.sleep(0.25)
+            gateway.send_signal(signal.SIGCONT)
+            wait_for_frames(device)
         assert stop(gateway)[0]["rejected"] == 0
 
 
