@@ -51,6 +51,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Runs in the gateway](runs-in-the-gateway.md) | Does finding streaks as records come make a gateway cheap? | It gains 2 to 10%. |
 | [Many gateways](many-gateways.md) | How do hundreds of gateways share a group? | They seal ahead, and share short acks. |
 | [A link of finite width](a-link-of-finite-width.md) | Why did one blip stall a narrow link for good? | Repeats kept it full. Now only a reported gap is sent again, and the window follows the acks. |
+| [One list of holds](one-list-of-holds.md) | What keeps a seal back? | The least of a list of holds, each with a reason, which `status` prints. |
 | [Shares of the spool and buffer](shares-of-the-spool.md) | How does a stuck group spare the others? | Each group has a reserve, and may take four fifths of the common room that is left. |
 | [A time needs an independent clock](a-time-needs-an-independent-clock.md) | When is a record's time good? | When a clock that did not make it bears it out. Otherwise the record waits, or is marked. |
 
@@ -80,6 +81,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Compression](compression.md) | Where, and with what? | In the background, with the better of bit-packing and zstd for each run. |
 | [Streaks](streaks.md) | What form of batch is quick for all traffic? | Each sensor's records together, with keys and times as lines. |
 | [Rewriting the log into blocks](rewriting-into-blocks.md) | Why did rewriting double a node's CPU? | It decoded, sorted and hashed everything again. Blocks are now made from streaks. |
+| [The second format of block](the-second-block-format.md) | Would a new format make rewriting three times cheaper? | No: packing is under a fifth of it. One with a page for each channel is built for scans, and waits for them. |
 | [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
 | [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
 | [The nodes' share](the-nodes-share.md) | Where does a replica's CPU go? | Into rewriting, which now packs channels side by side, and into turns that start cold. |

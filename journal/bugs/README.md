@@ -231,6 +231,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A read bound its names more than once](names-were-bound-again.md)
 - [A read of the least instant overflowed](a-read-of-the-least-instant-overflowed.md)
 - [A reader's memory changed a class's answer](a-readers-memory-changed-a-classs-answer.md)
+- [A rebalance made a group with no writer](a-rebalance-made-a-group-with-no-writer.md)
 - [A rebalance undid a change of class](a-rebalance-undid-a-change-of-class.md)
 - [A record in doubt was passed](a-record-in-doubt-was-passed.md)
 - [A record of a forgotten session was `unknown`, and lost](a-forgotten-session-was-unknown.md)
@@ -238,6 +239,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A record was stamped after a later one of its session, in a new group](a-new-groups-batch-seemed-an-archives.md)
 - [A record with very many causes got no verdict](very-many-causes.md)
 - [A recovered directory showed settings that its groups did not have](directory-behind-its-groups.md)
+- [A recovered group joined no new branch of its tier](a-recovered-group-joined-no-new-branch.md)
 - [A refrTm of whole seconds put samples a second early](a-refrtm-of-whole-seconds-put-samples-a-second-early.md)
 - [A refused `dataset set` left a class](a-refused-setting-left-a-class.md)
 - [A refused twin went on in the other's sensor](a-refused-twin-went-on-in-the-others-sensor.md)
