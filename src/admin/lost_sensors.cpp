@@ -129,6 +129,8 @@ Result<std::size_t> register_stand_ins(Admin& admin, const Dataset& dataset, Tra
     specs.push_back(stand_in_for(id, trace.layout));
     std::vector<std::pair<GroupId, Instant>> path(trace.groups.begin(), trace.groups.end());
     std::ranges::sort(path, {}, &std::pair<GroupId, Instant>::second);
+    // A change of class takes effect from now, so its records would be missing from their class.
+    if (!path.empty()) specs.back().sensor_class = dataset.class_of(path.front().first);
     for (std::size_t nth = 0; nth < path.size(); ++nth)
       rounds[nth].push_back({SensorId{id}, path[nth].first});
   }
