@@ -80,6 +80,7 @@ void Publisher::follow(Peer writer, const Append& append, Now now) {
     followed.last_ack_wanted = std::max(followed.last_ack_wanted, append.batch.number);
   }
   if (append.batch.side) return;
+  relay_rest_ = std::clamp<Duration>(append.rest, 0ns, timing::rest_max);
   known->has_its_acks = append.ack_can_wait;
   known->has_sent_a_batch = true;
   known->sealed_ahead = append.sealed_ahead;
@@ -363,7 +364,7 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
     if (wanted != end_of_time && row.sealed >= wanted) return asked_at_ + delivery_.patience() / 3;
     if (!waiting) return never;
     const Duration pause =
-        std::max(timing::relay_overdue + delivery_.patience(),
+        std::max(timing::relay_overdue + relay_rest_ + delivery_.patience(),
                  std::min((asked_at_ - waiting_since_) / 4, timing::urgent_heartbeat));
     return std::max(waiting_since_, asked_at_) + pause;
   };

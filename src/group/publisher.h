@@ -111,6 +111,7 @@ class Publisher {
   bool in_force_ = false;       // That epoch is, and the peers have been sent a row since.
   Uptime relay_at_ = long_ago;  // The next ack from then on has the whole row, for the peers.
 
+  Duration relay_rest_{};               // As in the last batch.
   std::uint64_t row_changes_told_ = 0;  // To the peers.
   std::uint64_t deliveries_seen_ = 0;
   Nodes owed_an_answer_;

@@ -210,6 +210,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
   const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
   silence_.on_batch(stream, unfit ? Silence::Sign::unfit : sign);
+  silence_.on_rest(stream, append.rest);
   if (!taken && taken.error().code == ErrorCode::unavailable) state_.listing.doubt(state_.running);
   if (!taken) state_.send(from, Refused{stream, taken.error()});
 }
@@ -393,6 +394,7 @@ Uptime Replica::on_turn(Now now) {
   const bool is_due = revision < end_of_time && revision <= std::max(now.wall, frontier());
   state_.revision_awaited = is_due ? std::optional(revision) : std::nullopt;
   const Publisher::Awaited awaited = std::exchange(awaited_, {});
+  if (state_.surveys) silence_.on_awaited(awaited.held, now.wall);
   const Term promised = state_.vote.promised;
   const Uptime next = std::min({
       publisher_.on_turn(advice_.ask, awaited, now),

@@ -47,6 +47,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
       const bool fetched = entry.spell.length > 0ns;  // It says nothing of the writer's hearing.
       entry = {.batches = batches,
                .shown = shown,
+               .rest = entry.rest,
                .deaf_for = fetched ? std::nullopt : entry.deaf_for,
                .question_age = entry.question_age};
     } else if (shown > std::max(entry.shown, batches)) {
@@ -103,6 +104,22 @@ void Silence::on_batch(StreamId stream, Sign sign) {
   }
 }
 
+void Silence::on_rest(StreamId stream, Duration rest) {
+  if (const auto found = streams_.find(stream); found != streams_.end())
+    found->second.rest = std::clamp<Duration>(rest, 0ns, timing::rest_max);
+}
+
+// The batch is due once the lateness has run out, and is then as overdue as after a usual period.
+void Silence::on_awaited(Instant at, Instant clock) {
+  if (!state_.current || at > clock + timing::rest_max) return;
+  const Duration due_in = std::max(at, clock - 1h) + state_.current->settings.lateness - clock;
+  for (auto& [stream, entry] : streams_) {
+    if (entry.rest == 0ns || state_.store.appended(stream).seal >= at) continue;
+    const Duration due_after = entry.spell.length + std::max(due_in, 0ns);
+    entry.rest = std::clamp<Duration>(due_after - timing::usual_period, 0ns, entry.rest);
+  }
+}
+
 void Silence::on_question(StreamId stream, Duration age) {
   const auto found = streams_.find(stream);
   if (found == streams_.end() || !found->second.deaf_for) return;
@@ -135,8 +152,8 @@ Duration Silence::of(StreamId stream) const {
   if (found == streams_.end()) return {};
   const Entry& entry = found->second;
   const Duration in_the_way = std::max(entry.seal_age, entry.question_age);
-  const Duration silence =
-      std::max(entry.spell.in_touch, std::min(entry.deaf_for.value_or(0ns), in_the_way));
+  const Duration silence = std::max(
+      {entry.spell.in_touch - entry.rest, std::min(entry.deaf_for.value_or(0ns), in_the_way), 0ns});
   const Duration extension = extensions_.of(stream);
   const Stream* open = extension > 0ns ? state_.current->find(stream) : nullptr;
   if (open == nullptr) return silence;
@@ -146,7 +163,8 @@ Duration Silence::of(StreamId stream) const {
 
 Duration Silence::unheard_for(StreamId stream) const {
   const auto found = streams_.find(stream);
-  return std::max(of(stream), found != streams_.end() ? found->second.spell.length : 0ns);
+  if (found == streams_.end()) return {};
+  return std::max(of(stream), found->second.spell.length - found->second.rest);
 }
 
 }  // namespace freezeframe::protocol

@@ -19,6 +19,7 @@ struct StreamSilence {
   std::uint64_t batches = 0;
   std::uint64_t shown = 0;  // In a peer's row.
   Spell spell;
+  Duration rest{};  // So much of the spell was announced, and is no silence.
   Duration undelivered_for{};
   bool stuck_by_own_fault = false;
   std::optional<Duration> heard_at;  // In running time.
@@ -52,6 +53,10 @@ class Silence {
   // A batch has come, so its writer is there. That holds even if the disk is full, or if all that
   // comes for a while is what an overloaded link had queued: repeats, and batches beyond a gap.
   void on_batch(StreamId stream, Sign sign);
+
+  // As in `Append::rest`. A rest ends early for a reader who waits for the stream to seal `at`.
+  void on_rest(StreamId stream, Duration rest);
+  void on_awaited(Instant at, Instant clock);
 
   // An effect has waited this long for the writer's word on its cause.
   void on_question(StreamId stream, Duration age);

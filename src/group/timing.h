@@ -18,9 +18,14 @@ constexpr Duration presence = 3 * heartbeat + heartbeat / 2;  // Two may be lost
 // In a status, a link counts as cut after this long.
 constexpr Duration unheard_after = 3 * presence;
 
-// Rows come back inside the next batch, within 9 ms. Past this and the group's patience, ask the
-// peers directly.
-constexpr Duration relay_overdue = 8ms;
+// A gateway's batches are this far apart while nobody reads. While pictures flow, each announces a
+// rest, by which the next may be later.
+constexpr Duration usual_period = 4ms;
+constexpr Duration rest_max = 4 * usual_period;
+
+// Rows come back inside the next batch. Past this, any rest and the group's patience, ask the peers
+// directly.
+constexpr Duration relay_overdue = 2 * usual_period;
 
 // With many writers, rows go straight to the peers, at most this often.
 constexpr Duration trade_rows_every = 2ms;

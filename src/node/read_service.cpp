@@ -24,6 +24,15 @@ Duration slack_of(const Read& read) {
   return std::clamp<Duration>(read.slack, 0ms, timing::slack_max);
 }
 
+// P8. A gateway that rests between pictures leaves instants unsealed that it could have sealed. A
+// read of one is not refused before it has been asked for.
+Duration least_wait_for(Instant at, const Standing& replica, Now now) {
+  const Instant sealable = now.wall - replica.current()->settings.lateness;
+  const bool is_only_resting = at <= sealable - timing::stable_within &&
+                               replica.frontier() >= sealable - timing::resting_frontier_age_max;
+  return is_only_resting ? timing::sealed_on_request_within : 0ns;
+}
+
 // Many readers want the same live picture. Within a term it is the same, provisional or final.
 Bytes shareable_form(const Query& query) {
   const auto* picture = std::get_if<PictureQuery>(&query);
@@ -420,7 +429,9 @@ void ReadService::park(const Ticket& ticket, Read&& read, Now now) {
   parked_bytes_of_[ticket.peer] += bytes;
 
   // The fast path costs one message each way, so it gets no receipt.
-  const Uptime until = now.steady + std::clamp(read.wait, Duration{}, timing::parked_read_lasts);
+  const Uptime until =
+      now.steady + std::clamp(read.wait, least_wait_for(ticket.at, context_.replica, now),
+                              timing::parked_read_lasts);
   if (until > now.steady && ((!read.provisional && !read.alone) || read.repeated)) {
     send(ticket.peer, reply_to(ticket, Outcome::parked));
   }

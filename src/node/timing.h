@@ -47,6 +47,18 @@ constexpr Duration search_rest_max = 50ms;
 // An asker that has not read for this long gives way to another, from the next epoch on.
 constexpr Duration proxy_wanted_for = 100ms;
 
+// --- read_service.cpp
+
+// P8. With no fault, an instant is stable this long after its lateness has run out.
+constexpr Duration stable_within = 2 * protocol::timing::usual_period;
+
+// A replica learns of a delivery from the next batch, so two rests may pass before its frontier
+// does.
+constexpr Duration resting_frontier_age_max = stable_within + 2 * protocol::timing::rest_max;
+
+// For a seal and a trade of rows.
+constexpr Duration sealed_on_request_within = protocol::timing::patience_max;
+
 // --- rest.cpp
 
 // A replica whose disk has finished no write for this long is shown as failed.

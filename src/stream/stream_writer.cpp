@@ -192,7 +192,8 @@ Append StreamWriter::wrap(Batch batch, Now now) const {
           .deaf = is_deaf(now.steady),
           .takes_only_own = true,
           .sealed_ahead = sealed_ahead_,
-          .ack_can_wait = ack_can_wait};
+          .ack_can_wait = ack_can_wait,
+          .rest = rest_};
 }
 
 // A replica takes a while to get round hundreds of writers, and their polls would add to that.

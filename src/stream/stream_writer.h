@@ -149,6 +149,9 @@ class StreamWriter {
   // For the batches from now on: the owner will send the next one unasked.
   void set_sealed_ahead(bool ahead) { sealed_ahead_ = ahead; }
 
+  // Likewise, as in `Append::rest`.
+  void set_rest(Duration rest) { rest_ = rest; }
+
   // Closes the stream once every batch is acked. Send nothing more.
   void finish() { finishing_ = true; }
 
@@ -232,6 +235,7 @@ class StreamWriter {
   std::uint64_t ack_wanted_ = 0;  // Of this batch. Those after it can wait.
   Uptime ack_wanted_at_ = long_ago;
   std::uint64_t last_unhurried_ = 0;
+  Duration rest_{};
   bool sealed_ahead_ = false;
   bool finishing_ = false;
   bool finish_asked_ = false;

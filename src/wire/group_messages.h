@@ -61,6 +61,8 @@ struct Append {
   bool takes_only_own = false;  // Always set. Without it the batch is refused (U2).
   bool sealed_ahead = false;    // Until its next batch, it need not be told what is awaited.
   bool ack_can_wait = false;    // That of a later batch will do.
+  // Unless an instant is awaited, the next batch may be so much later than usual.
+  Duration rest{};
 };
 
 // Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.

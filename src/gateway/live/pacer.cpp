@@ -51,9 +51,12 @@ constexpr int batches_per_grace_min = 3;
 constexpr int unawaited_steps = 16;
 constexpr int unawaited_choices = 8;
 
-// In unawaited periods. One picture is mostly followed by another, whose batch keeps the frontier
-// fresh. So for a while the period is longer, and at 100 pictures a second one batch comes between.
-constexpr double pictures_apart = 2.5;
+// In unawaited periods. One picture is mostly followed by another, and whoever reads an instant
+// between them has it sealed on request. So for this long after a picture, the period is the
+// longest.
+constexpr double pictures_apart = 8;
+
+// Or else this, which at 100 pictures a second puts one batch between them.
 constexpr double between_pictures = 7.0 / 4;
 
 // Each replica has one thread for all its writers. So they share 700 unawaited batches a second.
@@ -97,13 +100,19 @@ Duration Pacer::unawaited_period(const State& state) const {
       shared <= 2 * set) {
     return std::max(options.batch_period, set / 2);
   }
-  // The other of a pair takes a longer silence for a death.
-  if (context_.policy.shares_slot) return set;
+  return std::max(set, planned_period_);
+}
+
+Duration Pacer::plan_period(const Cut& cut) const {
+  const Duration set = context_.setup.options.unawaited_period;
+  // Replicas that are not told of rests would take the writer of a pair for dead.
+  if (set <= context_.setup.options.batch_period || (context_.policy.shares_slot && !cut.may_rest))
+    return set;
+  const bool pictures_flow = cut.seal < pictured_ + times(set, pictures_apart);
+  const double least = !pictures_flow ? 1 : cut.may_rest ? stretch_max : between_pictures;
   const Duration queueing = usual_ack_time_ - quickest_ack_time_.value_or(0ns);
-  const bool is_between_pictures = state.seal < pictured_ + times(set, pictures_apart);
-  return std::clamp(std::max(period_per_queueing * queueing, shared),
-                    times(set, is_between_pictures ? between_pictures : 1),
-                    times(set, stretch_max));
+  return std::clamp(std::max(period_per_queueing * queueing, cut.writers * period_per_writer),
+                    times(set, least), times(set, stretch_max));
 }
 
 Duration Pacer::period(const State& state) const {
@@ -131,9 +140,12 @@ Uptime Pacer::overdue_at(const State& state) const {
   if (state.stalled) return cut_at_ + longest;
   if (spares_batches(state)) return cut_at_ + context_.grace() / deaf_batches_per_grace;
   const bool pressed = state.held && state.unacked_batches == 0;
-  // What a batch is overdue by comes off the grace of an outage that follows.
-  const Duration set = std::max(context_.setup.options.unawaited_period, 4 * held_period);
-  return cut_at_ + std::min({wait, longest, pressed ? held_period : set + held_period});
+  return cut_at_ + std::min({wait, longest, pressed ? held_period : overdue_after_max()});
+}
+
+// What a batch is overdue by comes off the grace of an outage that follows.
+Duration Pacer::overdue_after_max() const {
+  return std::max(context_.setup.options.unawaited_period, 4 * held_period) + held_period;
 }
 
 // From then on a batch may be cut for whoever waits. Each link of a chain of causes takes a batch,
@@ -223,17 +235,20 @@ void Pacer::on_all_acked() {
   stop_timing();
 }
 
-void Pacer::on_cut() {
+Duration Pacer::on_cut(const Cut& cut) {
   stop_timing();
   timing_ = true;
   cut_at_ = context_.now.steady;
   const auto steps = static_cast<int>(context_.random() % unawaited_choices);
   shorter_by_ = context_.setup.options.unawaited_period * steps / unawaited_steps;
+  planned_period_ = plan_period(cut);
+  const Duration set = context_.setup.options.unawaited_period;
+  return rest_ = cut.may_rest ? std::min(planned_period_, overdue_after_max()) - set : 0ns;
 }
 
 void Pacer::fall_silent(Duration silence) {
   if (context_.now.steady >= silent_until_ + context_.grace()) {
-    silent_until_ = context_.now.steady + silence;
+    silent_until_ = context_.now.steady + rest_ + silence;
   }
 }
 

@@ -31,6 +31,12 @@ class Pacer {
     Duration stuck_behind{};
   };
 
+  struct Cut {
+    Instant seal;
+    int writers = 1;
+    bool may_rest = false;  // Every replica understands `Append::rest`.
+  };
+
   explicit Pacer(Context& context) : context_(context) {}
 
   bool is_due(const State& state, Instant reachable_seal);
@@ -39,7 +45,8 @@ class Pacer {
   // long the sources may gather.
   Uptime next(const State& state);
 
-  void on_cut();
+  // Plans the next period. Gives by how much that is longer than usual, for the batch to say.
+  Duration on_cut(const Cut& cut);
   void on_all_acked();
   void on_awaited() { read_at_ = context_.now.steady; }
   void on_opened() {
@@ -56,9 +63,11 @@ class Pacer {
   void stop_timing();
   bool spares_batches(const State& state) const;
   Duration unawaited_period(const State& state) const;
+  Duration plan_period(const Cut& cut) const;
   Duration period(const State& state) const;
   Instant regular_target(const State& state) const;
   Uptime overdue_at(const State& state) const;
+  Duration overdue_after_max() const;
   Uptime rested_at(const State& state) const;
   Uptime free_at(const State& state) const;
   Uptime records_awaited_at(const State& state) const;
@@ -72,6 +81,8 @@ class Pacer {
   std::optional<Duration> quickest_ack_time_;
   Uptime read_at_ = long_ago;
   Uptime told_in_time_at_ = long_ago;
+  Duration planned_period_{};
+  Duration rest_{};
   Duration shorter_by_{};                 // Than the unawaited period, until the next batch.
   Instant pictured_ = beginning_of_time;  // The last awaited instant that could be sealed,
   Duration seal_delay_{};                 // and about the least time that such have taken.

@@ -300,13 +300,14 @@ void Sealer::cut(Instant seal, std::optional<Uptime> quiet_until) {
   cut_at_ = context_.now.steady;
   quiet_until_ = quiet_until;
   group_.stream.writer()->set_sealed_ahead(quiet_until.has_value());
+  const bool may_rest = group_.stream.writer()->config()->level >= FeatureLevel::release_0_9;
+  group_.stream.writer()->set_rest(pacer_.on_cut({seal, writers_, may_rest}));
   tend_some_sensors();
   note_some_arrivals();
   // Replicas take a batch that seals nothing at all for an archive's, whose records have no order.
   if (!group_.drafts.open().empty()) seal = std::max(seal, beginning_of_time + 1ns);
   group_.drafts.cut(*group_.stream.writer(), seal,
                     context_.clock - std::max(group_.backlog.drained(), seal));
-  pacer_.on_cut();
   ++context_.counts.batches;
 }
 

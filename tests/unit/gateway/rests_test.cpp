@@ -1,0 +1,110 @@
+// A gateway rests between pictures, and says so in its batches.
+#include <gtest/gtest.h>
+
+#include "unit/gateway/rig.h"
+
+namespace freezeframe::gateway {
+namespace {
+
+// One sensor at 1,000 Hz, heard by a lone gateway or by a pair.
+class Rests : public testing::TestWithParam<bool> {
+ protected:
+  Rests() {
+    rig.on_demand = true;
+    for (int each = 0; each < (GetParam() ? 2 : 1); ++each)
+      gateways.push_back(&rig.add_gateway({sensor}, {.slot = "north", .standby = GetParam()}));
+    reader.seat.hears = [this](Message& message) {
+      const auto* read = std::get_if<ReadMessage>(&message.body);
+      const auto* reply = read != nullptr ? std::get_if<ReadReply>(read) : nullptr;
+      if (reply != nullptr) replies[reply->id].push_back({rig.now(), reply->outcome});
+    };
+    rig.node(1).hears = [this](Message& message) {
+      const auto* body = std::get_if<GroupMessage>(&message.body);
+      rows_from_peers += body != nullptr && std::holds_alternative<RowUpdate>(*body) ? 1 : 0;
+    };
+    run(300, true);
+  }
+
+  ReadId ask(Instant at, Duration wait, bool provisional) {
+    const Read read{ReadId(++reads), PictureQuery{at}, wait, provisional, true};
+    for (std::uint32_t node = 0; node < (provisional ? 3 : 1); ++node)
+      rig.carry(reader.seat.peer, peer_of(NodeId{node}), {GroupId{}, ReadMessage(read)});
+    return read.id;
+  }
+
+  // With pictures, one is asked for every 10 ms, and 3 ms ahead. Gives how many batches were cut.
+  double run(int milliseconds, bool pictures) {
+    const std::uint64_t before = gateways.front()->core().status().batches;
+    rig.run_rounds(milliseconds, [&](std::uint64_t seq) {
+      for (Station* gateway : gateways) {
+        if (gateway->seat.machine) gateway->send({sensor, seq, rig.now()});
+      }
+      if (pictures && seq % 10 == 0) instants[ask(rig.now() + 3ms, 1s, true)] = rig.now() + 3ms;
+    });
+    return static_cast<double>(gateways.front()->core().status().batches - before);
+  }
+
+  Duration worst_lag() const {
+    Duration worst{};
+    for (const auto& [id, at] : instants) {
+      const auto found = replies.find(id);
+      worst =
+          std::max(worst, (found != replies.end() ? found->second.back().first : rig.now()) - at);
+    }
+    return worst;
+  }
+
+  Rig rig{{}};
+  SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  Station& reader = rig.add_gateway({}, {.slot = "only a seat"});
+  std::vector<Station*> gateways;
+  std::uint64_t reads = 0;
+  std::map<ReadId, Instant> instants;
+  std::map<ReadId, std::vector<std::pair<Instant, ReadReply::Outcome>>> replies;
+  int rows_from_peers = 0;
+};
+
+TEST_P(Rests, EachPictureCostsOneBatchAndNoTradeOfRows) {
+  rows_from_peers = 0;
+  EXPECT_NEAR(run(1000, true), 100, 2);
+  EXPECT_LE(rows_from_peers, 2 * 12);  // The heartbeats.
+  EXPECT_LE(worst_lag(), 1ms);
+}
+
+TEST_P(Rests, TheyEndSoonAfterThePicturesAndAreNotTakenForADeath) {
+  run(50, false);
+  EXPECT_GT(run(400, false), 100);
+  EXPECT_EQ(gateways.back()->core().status().streams_opened, GetParam() ? 0U : 1U);
+}
+
+TEST_P(Rests, AReadWithNoWaitOfAnInstantTenMillisecondsOldIsAnswered) {
+  for (int phase = 0; phase < 10; ++phase) {
+    const ReadId id = ask(rig.now() - 10ms, 0ns, false);
+    run(31, true);
+    EXPECT_EQ(replies.at(id).back().second, ReadReply::Outcome::final) << phase;
+  }
+}
+
+TEST_P(Rests, AReadWithNoWaitOfThePresentIsRefusedAtOnce) {
+  const ReadId id = ask(rig.now(), 0ns, false);
+  run(1, true);
+  EXPECT_EQ(replies.at(id).back().second, ReadReply::Outcome::refused);
+}
+
+INSTANTIATE_TEST_SUITE_P(AloneOrInAPair, Rests, testing::Bool());
+
+using RestsOfAPair = Rests;
+
+TEST_P(RestsOfAPair, ADeathInOneHoldsNoPictureForLongerThanATakeover) {
+  run(1005, true);
+  gateways.front()->kill();
+  gateways.erase(gateways.begin());
+  run(100, true);
+  EXPECT_EQ(gateways.front()->core().status().streams_opened, 1U);
+  EXPECT_LE(worst_lag(), 13ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(InAPair, RestsOfAPair, testing::Values(true));
+
+}  // namespace
+}  // namespace freezeframe::gateway
