@@ -51,12 +51,10 @@ constexpr int batches_per_grace_min = 3;
 constexpr int unawaited_steps = 16;
 constexpr int unawaited_choices = 8;
 
-// In unawaited periods. One picture is mostly followed by another, and whoever reads an instant
-// between them has it sealed on request. So for this long after a picture, the period is the
-// longest.
-constexpr double pictures_apart = 8;
-
-// Or else this, which at 100 pictures a second puts one batch between them.
+// In unawaited periods. One picture is mostly followed by another, whose batch keeps the frontier
+// fresh. So for a while the period is longer, and at 100 pictures a second one batch comes between.
+// That batch shortens the awaited one, so it stays until acks queue. See journal/fewer-turns.md.
+constexpr double pictures_apart = 2.5;
 constexpr double between_pictures = 7.0 / 4;
 
 // Each replica has one thread for all its writers. So they share 700 unawaited batches a second.
@@ -109,10 +107,9 @@ Duration Pacer::plan_period(const Cut& cut) const {
   if (set <= context_.setup.options.batch_period || (context_.policy.shares_slot && !cut.may_rest))
     return set;
   const bool pictures_flow = cut.seal < pictured_ + times(set, pictures_apart);
-  const double least = !pictures_flow ? 1 : cut.may_rest ? stretch_max : between_pictures;
   const Duration queueing = usual_ack_time_ - quickest_ack_time_.value_or(0ns);
   return std::clamp(std::max(period_per_queueing * queueing, cut.writers * period_per_writer),
-                    times(set, least), times(set, stretch_max));
+                    times(set, pictures_flow ? between_pictures : 1), times(set, stretch_max));
 }
 
 Duration Pacer::period(const State& state) const {

@@ -19,6 +19,10 @@ constexpr Duration lately = 30s;
 constexpr Duration old_backlog = 5s;
 constexpr Duration review_every = 100ms;
 
+// A replica's frontier is two batches old, so a writer's rests make it this much older with no
+// fault.
+constexpr Duration trails_for_rests = 20ms;
+
 // Beyond a sensor's period. Only some arrivals are noted, and they may come in bursts.
 constexpr Duration silent_after = 200ms;
 
@@ -191,7 +195,8 @@ Duration Standby::patience() const {
       context_.now.steady >= took_over_at_ + rest_after_takeover) {
     return 0ns;
   }
-  Duration wanted = std::max(group_.stream.back_off(), (context_.clock - lateness - frontier) / 4);
+  const Duration behind = context_.clock - lateness - frontier - trails_for_rests;
+  Duration wanted = std::max(group_.stream.back_off(), behind / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
   // Taking over before it hears everything would make late what only the other has.
   const Instant sealed = std::max(frontier, watch_.slot_sealed());

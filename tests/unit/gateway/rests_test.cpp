@@ -6,6 +6,8 @@
 namespace freezeframe::gateway {
 namespace {
 
+constexpr Duration slow_hop = 1600us;
+
 // One sensor at 1,000 Hz, heard by a lone gateway or by a pair.
 class Rests : public testing::TestWithParam<bool> {
  protected:
@@ -44,6 +46,13 @@ class Rests : public testing::TestWithParam<bool> {
     return static_cast<double>(gateways.front()->core().status().batches - before);
   }
 
+  // As when the cores are full.
+  void slow_down_acks() {
+    for (Station* gateway : gateways) gateway->seat.hop = slow_hop;
+    run(300, true);
+    instants.clear();
+  }
+
   Duration worst_lag() const {
     Duration worst{};
     for (const auto& [id, at] : instants) {
@@ -64,11 +73,17 @@ class Rests : public testing::TestWithParam<bool> {
   int rows_from_peers = 0;
 };
 
-TEST_P(Rests, EachPictureCostsOneBatchAndNoTradeOfRows) {
+TEST_P(Rests, WithRoomOneBatchComesBetweenPictures) {
+  EXPECT_NEAR(run(1000, true), 200, 2);
+  EXPECT_LE(worst_lag(), 1ms);
+}
+
+TEST_P(Rests, WithNoneEachPictureCostsOneBatchAndNoTradeOfRows) {
+  slow_down_acks();
   rows_from_peers = 0;
   EXPECT_NEAR(run(1000, true), 100, 2);
   EXPECT_LE(rows_from_peers, 2 * 12);  // The heartbeats.
-  EXPECT_LE(worst_lag(), 1ms);
+  EXPECT_LE(worst_lag(), 2 * slow_hop + 1ms);
 }
 
 TEST_P(Rests, TheyEndSoonAfterThePicturesAndAreNotTakenForADeath) {
@@ -78,6 +93,7 @@ TEST_P(Rests, TheyEndSoonAfterThePicturesAndAreNotTakenForADeath) {
 }
 
 TEST_P(Rests, AReadWithNoWaitOfAnInstantTenMillisecondsOldIsAnswered) {
+  slow_down_acks();
   for (int phase = 0; phase < 10; ++phase) {
     const ReadId id = ask(rig.now() - 10ms, 0ns, false);
     run(31, true);
@@ -96,12 +112,13 @@ INSTANTIATE_TEST_SUITE_P(AloneOrInAPair, Rests, testing::Bool());
 using RestsOfAPair = Rests;
 
 TEST_P(RestsOfAPair, ADeathInOneHoldsNoPictureForLongerThanATakeover) {
+  slow_down_acks();
   run(1005, true);
   gateways.front()->kill();
   gateways.erase(gateways.begin());
   run(100, true);
   EXPECT_EQ(gateways.front()->core().status().streams_opened, 1U);
-  EXPECT_LE(worst_lag(), 13ms);
+  EXPECT_LE(worst_lag(), 13ms + 8 * slow_hop);  // Four round trips follow the silence.
 }
 
 INSTANTIATE_TEST_SUITE_P(InAPair, RestsOfAPair, testing::Values(true));

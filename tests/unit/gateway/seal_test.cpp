@@ -62,7 +62,7 @@ TEST(Seal, BatchesAreFewerWhileNobodyWaits) {
   EXPECT_GE(gateway.count(Verdict::saved), 395U);
 }
 
-TEST(Seal, BatchesAreFewerStillWhileAcksAreSlowButNotAPairs) {
+TEST(Seal, BatchesAreFewerStillWhileAcksAreSlow) {
   for (const bool standby : {false, true}) {
     Rig rig({});
     rig.on_demand = true;
@@ -76,7 +76,7 @@ TEST(Seal, BatchesAreFewerStillWhileAcksAreSlowButNotAPairs) {
       });
       return static_cast<double>(gateway.core().status().batches - before);
     };
-    EXPECT_NEAR(batches_in_400_ms(5), standby ? 115 : 62, 15);
+    EXPECT_NEAR(batches_in_400_ms(5), 62, 15);
     EXPECT_NEAR(batches_in_400_ms(1), 115, 15);
   }
 }
