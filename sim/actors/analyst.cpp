@@ -189,8 +189,9 @@ void Analyst::accept(Instant at, const Selection& sensors, const reads::ReadTerm
   ++answers_;
   // The answer may have been given just before a forced recovery gave its instant up.
   check = [&checkers = cluster_.checkers(), at, check = std::move(check)] {
-    if (std::ranges::none_of(checkers,
-                             [at](const auto& each) { return each.second.has_given_up(at, at); }))
+    if (std::ranges::none_of(checkers, [at](const auto& each) {
+          return each.second.can_lose_records() && each.second.has_given_up(at, at);
+        }))
       check();
   };
   check();

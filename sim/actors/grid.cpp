@@ -267,10 +267,10 @@ void Grid::report(Device& device) {
                     !device.timing.rising && random_.one_in(10 * mishap_odds_);
   if (wild) sample.time += random_.between(80ms, random_.one_in(3) ? 600ms : 140ms);
   // Keys are made in order, but their times may go back, or repeat.
-  const bool falls = is_automatic(key) && !wild && random_.one_in(8);
   const SensorTime last_time = std::exchange(device.last_time, wild ? SensorTime{} : sample.time);
-  if (falls && last_time > sample.time - 2 * device.period)
-    sample.time = last_time - random_.pick({0, 1}) * random_.between(0ms, device.period);
+  const bool falls = is_automatic(key) && !wild && random_.one_in(8) &&
+                     last_time > sample.time - 2 * device.period;
+  if (falls) sample.time = last_time - random_.pick({0, 1}) * random_.between(0ms, device.period);
   sample.stamped_by_own_time = device.flags != flag::untimed;
   sample.may_be_late = device.flags != flag::untimed;
   sample.may_be_corrected = device.clock_offset != 0ns;

@@ -174,7 +174,7 @@ void GroupChecker::on_config(const Config& config) {
 void GroupChecker::on_committed(const Config& config) {
   if (config.term == Term() || !committed_.insert(config.term).second) return;
   on_config(config);
-  if (!config.shares_branch(latest_)) {
+  if (can_lose_records_ && !config.shares_branch(latest_)) {
     if (config.term < latest_.term) return;
     on_new_branch(config);
   }

@@ -27,6 +27,7 @@ class GroupChecker {
   // Otherwise a forced recovery must keep every delivered batch. The cluster has only this group,
   // and no gateway.
   void on_stale_survivor() { can_lose_records_ = true; }
+  bool can_lose_records() const { return can_lose_records_; }
   void on_turn_of(NodeId node, const Standing& replica);
 
   // A replica whose disk was left alone must come back with all that it ever said it held.

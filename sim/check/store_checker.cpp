@@ -158,8 +158,10 @@ void StoreChecker::check_digest(const Subject& subject, Instant at, const Action
     const std::size_t count = truth_.range(subject.group, beginning_of_time, at, {}).size();
     REQUIRE(sum.records == count, "P3/P4: {} counts {} records for {}", name(subject, "digest", at),
             sum.records, count);
-    const std::size_t recoveries = std::ranges::count_if(
-        subject.checker->latest().given_up, [at](const GivenUp& span) { return span.after < at; });
+    const std::size_t recoveries =
+        std::ranges::count_if(subject.checker->latest().given_up, [&](const GivenUp& span) {
+          return subject.checker->can_lose_records() && span.after < at;
+        });
     REQUIRE(digests_.try_emplace({subject.group, recoveries, count}, sum).first->second == sum,
             "P3: {} differs from an earlier one", name(subject, "digest", at));
     passed();

@@ -571,5 +571,16 @@ TEST(QueuedSamples, APathMayBeSlowFromTheListenersStart) {
   EXPECT_EQ(path.wrong(), 0);
 }
 
+TEST(QueuedSamples, LossesOfWholeSecondsMayFollowEachOtherClosely) {
+  Path path;
+  for (const Duration lost : {1000ms, 3000ms, 700ms}) {
+    path.run(1500ms);
+    path.lose(lost);
+  }
+  path.run(10s);
+  EXPECT_EQ(path.wrong(), 0);
+  EXPECT_EQ(path.given.size(), path.heard);
+}
+
 }  // namespace
 }  // namespace freezeframe::formats::iec61850::queued_samples_test

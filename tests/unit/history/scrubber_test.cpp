@@ -116,6 +116,7 @@ TEST_F(Scrubbing, APassGoesOnAcrossRestartsFromNewToOld) {
   run_in_steps(20s);
   const std::vector<FileRef> all = blocks();
   std::vector<std::size_t> before;
+  before.reserve(all.size());
   for (const FileRef& block : all) before.push_back(reads_of(block));
   const auto was_read = [&](std::size_t nth) { return reads_of(all[nth]) > before[nth]; };
   for (std::size_t run = 0; run < all.size() && !was_read(0); ++run) {

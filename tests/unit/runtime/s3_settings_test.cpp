@@ -1,6 +1,7 @@
 // Which server the variables and files of AWS's tools lead to. No test opens a connection.
 #include "runtime/object_stores/s3_settings.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "runtime/clock.h"
@@ -44,8 +45,8 @@ TEST_F(S3Server, IsFoundHoweverTheFileIsWritten) {
                              "[default] # Ours\nendpoint_url: http://a.invalid",
                              "[profile default]\n  region = x\n  endpoint_url = http://a.invalid/",
                              "[default]\rendpoint_url = http://a.invalid\r",
-                             "[default]\ns3 =\n endpoint_url = http://a.invalid\n"
-                             "endpoint_url = http://a.invalid"})
+                             ("[default]\ns3 =\n endpoint_url = http://a.invalid\n"
+                              "endpoint_url = http://a.invalid")})
     EXPECT_EQ(with(config), "a.invalid") << config;
   EXPECT_EQ(with("", "[default]\nendpoint_url = http://a.invalid"), "a.invalid");
   variables["AWS_DEFAULT_PROFILE"] = "our site";

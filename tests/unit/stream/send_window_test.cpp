@@ -1,6 +1,6 @@
 #include "stream/send_window.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace freezeframe {
 namespace {
@@ -39,7 +39,7 @@ TEST_F(Sending, ABacklogGoesAsItIsAckedOrALittleFasterThanItCame) {
   EXPECT_EQ(window.released(), 1U + (100 + 20) / 4);  // The pace has 20 ms of slack.
   window.on_acked(31, now);
   run_for(1ms, false);
-  EXPECT_GE(window.released(), 31U + 5);
+  EXPECT_THAT(window.released(), testing::AnyOf(31U + 5, 31U + 6));
 }
 
 TEST_F(Sending, ALossLowersTheCeiling) {
