@@ -44,7 +44,7 @@ struct GatewayOptions {
 
   // How often batches are cut while a reader, an effect or a script waits for them, and while
   // nobody does. Most of the system's work is for each batch, however small, so while acks are slow
-  // the latter is up to 3.5 times as long, except a pair's. A script's default is 25 ms.
+  // the latter is up to 3.5 times as long. A script's default is 25 ms.
   Duration batch_period = std::chrono::milliseconds(1);
   Duration unawaited_period = std::chrono::milliseconds(4);
 

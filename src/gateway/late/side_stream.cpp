@@ -69,8 +69,10 @@ std::optional<std::vector<Parcel>> SideStream::on_message(NodeId from,
   return drafts_.take_back_unacked();
 }
 
+// P12. Live batches share the link, and wait behind whatever this stream has queued on it.
 bool SideStream::has_room() const {
   return drafts_.unacked_batches() < unacked_batches_max &&
+         writer_->window().has_room(writer_->acked(), writer_->sent().count) &&
          drafts_.open().bytes() < Parcel::bytes_max / 2;
 }
 

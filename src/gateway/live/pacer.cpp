@@ -103,13 +103,15 @@ Duration Pacer::unawaited_period(const State& state) const {
 
 Duration Pacer::plan_period(const Cut& cut) const {
   const Duration set = context_.setup.options.unawaited_period;
-  // Replicas that are not told of rests would take the writer of a pair for dead.
+  // Replicas that are not told of a rest would take the writer of a pair for dead.
   if (set <= context_.setup.options.batch_period || (context_.policy.shares_slot && !cut.may_rest))
     return set;
-  const bool pictures_flow = cut.seal < pictured_ + times(set, pictures_apart);
-  const Duration queueing = usual_ack_time_ - quickest_ack_time_.value_or(0ns);
-  return std::clamp(std::max(period_per_queueing * queueing, cut.writers * period_per_writer),
-                    times(set, pictures_flow ? between_pictures : 1), times(set, stretch_max));
+  Duration wanted = period_per_queueing * (usual_ack_time_ - quickest_ack_time_.value_or(0ns));
+  // Any period between these two would cut a batch just ahead of the awaited one.
+  if (cut.seal < pictured_ + times(set, pictures_apart))
+    wanted = times(set, wanted > times(set, pictures_apart) ? stretch_max : between_pictures);
+  return std::clamp(std::max(wanted, cut.writers * period_per_writer), set,
+                    times(set, stretch_max));
 }
 
 Duration Pacer::period(const State& state) const {
@@ -177,6 +179,7 @@ Uptime Pacer::reachable_at(const State& state, Instant target) const {
 
 bool Pacer::is_due(const State& state, Instant reachable_seal) {
   const Uptime now = context_.now.steady;
+  behind_ = state.behind;
   if (reachable_seal >= state.awaited && std::exchange(pictured_, state.awaited) != state.awaited) {
     const Duration took = std::min(context_.clock - state.awaited, state.lateness);
     seal_delay_ = std::min(seal_delay_, took);
@@ -232,8 +235,11 @@ void Pacer::on_all_acked() {
   stop_timing();
 }
 
-Duration Pacer::on_cut(const Cut& cut) {
-  stop_timing();
+Duration Pacer::on_cut(Cut cut) {
+  // An ack that has yet to come shows only that acks take longer than this.
+  if (context_.now.steady - cut_at_ > usual_ack_time_) stop_timing();
+  // Chains in a backlog wait for rows, so their relay must not seem to be resting.
+  cut.may_rest = cut.may_rest && behind_ < 2 * overdue_after_max();
   timing_ = true;
   cut_at_ = context_.now.steady;
   const auto steps = static_cast<int>(context_.random() % unawaited_choices);

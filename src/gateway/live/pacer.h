@@ -46,7 +46,7 @@ class Pacer {
   Uptime next(const State& state);
 
   // Plans the next period. Gives by how much that is longer than usual, for the batch to say.
-  Duration on_cut(const Cut& cut);
+  Duration on_cut(Cut cut);
   void on_all_acked();
   void on_awaited() { read_at_ = context_.now.steady; }
   void on_opened() {
@@ -81,6 +81,7 @@ class Pacer {
   std::optional<Duration> quickest_ack_time_;
   Uptime read_at_ = long_ago;
   Uptime told_in_time_at_ = long_ago;
+  Duration behind_{};  // As in the last State.
   Duration planned_period_{};
   Duration rest_{};
   Duration shorter_by_{};                 // Than the unawaited period, until the next batch.

@@ -1,6 +1,6 @@
 #include "stream/send_window.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 namespace freezeframe {
 namespace {
@@ -39,7 +39,7 @@ TEST_F(Sending, ABacklogGoesAsItIsAckedOrALittleFasterThanItCame) {
   EXPECT_EQ(window.released(), 1U + (100 + 20) / 4);  // The pace has 20 ms of slack.
   window.on_acked(31, now);
   run_for(1ms, false);
-  EXPECT_THAT(window.released(), testing::AnyOf(31U + 5, 31U + 6));
+  EXPECT_EQ(window.released(), 31U + 5 + 2);  // The longest queue, and two round trips.
 }
 
 TEST_F(Sending, ALossLowersTheCeiling) {
