@@ -104,6 +104,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A frame with a false time took the key of the true one](a-false-time-took-a-true-key.md)
 - [A frame's key depended on the frame before it](a-key-depended-on-the-frame-before.md)
 - [A fresh cause was taken for expired](a-cause-taken-for-expired.md)
+- [A fresh key with an old time was judged twice](a-fresh-key-with-an-old-time.md)
 - [A frontier waited for a worker that never ran](a-frontier-waited-for-a-starved-worker.md)
 - [A full disk was filled under a fetch](a-full-disk-was-filled-under-a-fetch.md)
 - [A full script told its own verdict on a key that another slot was logging](a-full-script-told-its-own-verdict.md)
@@ -254,6 +255,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A removed device made every takeover slow](a-removed-device-made-takeovers-slow.md)
 - [A rename that was under way in a backup refused reads after the restore](a-restored-rename-refused-reads.md)
 - [A renewal made a guest a reader of everything](a-renewal-made-a-guest-a-reader.md)
+- [A reopened stream forgot what its side stream carried](a-reopened-stream-forgot-its-side-stream.md)
 - [A repair copied from itself, and forgot the damage](repair-copied-from-itself.md)
 - [A repair gave up what no peer had](a-repair-gave-up-what-no-peer-had.md)
 - [A repair slowed itself down](a-repair-slowed-itself-down.md)

@@ -40,9 +40,11 @@ struct GroupState {
 
   // Whether a record with this base time surely has no verdict. Another gateway may have logged one
   // from before its sensor's move in the group that it left, where no entry here would yield to it.
+  // And a tail shows nothing of what the side stream had yet to deliver.
   bool is_new(std::uint32_t index, const Offer& offer, Instant base) const {
     return sensors.is_new(index, offer.key) &&
-           (base > sensors[index].arrived_after || is_untimed(offer.flags));
+           (base > std::max(sensors[index].arrived_after, side.unlisted_through()) ||
+            is_untimed(offer.flags));
   }
 
   // Whether this base time is too far past the clock, as it was last read.

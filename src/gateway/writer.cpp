@@ -178,6 +178,7 @@ void Writer::on_opened(const StreamWriter& writer) {
   put_waiting_back();
   group_.drafts.restart(writer.sent().seal);
   group_.sensors.set_writable(true);
+  group_.side.before_tails();
   group_.claims.on_opened();
   ++context_.counts.streams_opened;
   context_.log({Event::Kind::stream_opened, group_.id});

@@ -171,7 +171,7 @@ std::size_t LateLane::pass_skipped(const Parcel& parcel) {
       std::min({watch_.frontier(), group_.drafts.seal(), group_.put_off.least - 1ns});
   bool stopped = false;
   parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
-    stopped = stopped || base > through ||
+    stopped = stopped || base > through || base <= group_.side.unlisted_through() ||
               (offer.flags & (own_base | flag::lifted | own_flags)) != 0 ||
               !group_.sensors.pass_if_skipped(offer.key, base);
     passed += stopped ? 0 : 1;

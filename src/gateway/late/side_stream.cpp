@@ -83,6 +83,7 @@ void SideStream::log(const Offer& offer, Instant base, std::uint32_t layout, con
   if (draft.empty()) draft.start(draft.number(), frontier);
   draft.include(arrival);
   draft.set_seal_before(frontier_ = frontier);
+  logged_through_ = std::max(logged_through_, base);
   Link unused;
   draft.reject(offer, base, verdict_when_late(offer.flags), layout, unused);
   if (draft.bytes() >= Parcel::bytes_max) send_all();
@@ -94,6 +95,8 @@ void SideStream::log(Parcel& parcel, Instant frontier) {
   Draft& draft = drafts_.open();
   draft.start(draft.number(), frontier_ = frontier);
   draft.include(parcel.arrival);
+  logged_through_ =
+      std::max(logged_through_, std::min(frontier, context_.greatest_base_of(parcel)));
   draft.reject_all(*parcel.records, Verdict::late);
   send_all();
 }

@@ -42,6 +42,14 @@ class SideStream {
            Instant frontier);
   void log(Parcel& parcel, Instant frontier);
 
+  // Call it when tails are about to be loaded. Keys of records up to that base time may then be in
+  // the late log, though no tail has them.
+  void before_tails() {
+    if (drafts_.unacked_batches() > 0 || !drafts_.open().empty())
+      unlisted_through_ = logged_through_;
+  }
+  Instant unlisted_through() const { return unlisted_through_; }
+
   StreamId id() const { return has_stream() ? writer_->stream() : StreamId{}; }
 
   // How many of its batches hold every record logged so far.
@@ -60,7 +68,9 @@ class SideStream {
   std::optional<StreamWriter> writer_;
   Nonce nonce_{};
   Outbox drafts_;  // Not of the batches that the writer cuts by itself, which are empty.
-  Instant frontier_ = beginning_of_time;  // As last told.
+  Instant frontier_ = beginning_of_time;        // As last told.
+  Instant logged_through_ = beginning_of_time;  // No logged record has a later base time.
+  Instant unlisted_through_ = beginning_of_time;
   bool finishing_ = false;
   bool of_a_rival_ = false;
   Term opened_in_;
