@@ -12,6 +12,7 @@ namespace {
 constexpr Duration catalog_refresh = 30ms;
 constexpr std::size_t offers_at_once = 8;
 constexpr Duration caller_wakes_after = 10ms;
+constexpr Duration caller_awaited_for = 100ms;  // Beyond `lateness`.
 constexpr std::uint64_t impostors_ticket = 1;
 
 // A gateway that is killed may lose what it was offered for so long before.
@@ -48,7 +49,7 @@ bool is_failing(Cluster& cluster, Process* node) {
 }  // namespace
 
 // One run of a gateway's process.
-class Substation::Station final : public Machine, private gateway::CallersQueue {
+class Substation::Station final : public Machine, public gateway::CallersQueue {
  public:
   Station(Substation& site, Process& process, std::size_t index, const CatalogPtr& catalog)
       : site_(site),
@@ -345,6 +346,13 @@ Instant Substation::watch(Instant sealed) {
     if (!options_.spool.empty() && gateway.job_time_max > Process::usual_job_time_max) {
       reads_slowly_until_ = std::max(reads_slowly_until_, now + gateway.job_time_max);
     }
+    // P10. A caller that an outage has pushed back keeps on-time records, and is waited for as
+    // limits.md says. No push that begins after the outage counts.
+    const gateway::CallersQueue* queue = static_cast<Station*>(gateways_[index]->machine());
+    if (queue != nullptr && now <= outages_.held_until() && queue->has_blocked_a_caller()) {
+      awaits_caller_until_ =
+          outages_.held_until() + cluster_.longest_lateness() + caller_awaited_for;
+    }
     runs_.at(index).was_paused |= gateway.paused();
     if (gateway.up() && !gateway.paused() && !cluster_.fabric().blocks_what_it_sends(gateway)) {
       runs_.at(index).could_send_at = now;
@@ -358,7 +366,7 @@ Instant Substation::watch(Instant sealed) {
       outages_.on_out(index, now, gateway.up() ? Outages::Kind::silent : Outages::Kind::dead);
     }
   }
-  return std::max(outages_.held_until(), reads_slowly_until_);
+  return std::max({outages_.held_until(), reads_slowly_until_, awaits_caller_until_});
 }
 
 // P11. A new run owes all that its predecessor was offered, but for the span that it reports as
