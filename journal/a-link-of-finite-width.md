@@ -46,3 +46,9 @@ So the repeats were the whole collapse. The window gains a short queue for polls
 `bench` has `narrow_link`, the simulator draws it and has a story, and the audit stalls the nodes behind throttled gateways.
 Our first `narrow_link` scaled each direction by its own traffic. The acks' direction then choked, and 882,400 records had no verdict. A real link is as wide both ways.
 Our first story had large batches, and passed even with blind repeats put back, since the story's writer stops sending when it is far behind. It also took 17 s a seed. The present one failed 1 seed of 3 with them put back.
+
+## A late backlog on a narrow link
+
+The tester cut a gateway off past its grace behind a narrow link. Its late backlog then filled the link, and pictures had not caught up after 60 s.
+The side stream had no window of its own. With one, they catch up after 41 s, trail by 6.3 s at worst, and nothing is lost. The script's bound is 22.4 s, so this is still a [known issue](../docs/known-issues.md).
+The two streams of a group still size their windows apart, though they share one link. One window for both is the next thing to try.
