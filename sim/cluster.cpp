@@ -265,6 +265,13 @@ Duration Cluster::longest_lateness() const {
   return longest;
 }
 
+Duration Cluster::shortest_lateness() const {
+  Duration shortest = longest_lateness();
+  for (const auto& each : checkers_)
+    shortest = std::min(shortest, each.second.latest().settings.lateness);
+  return shortest;
+}
+
 void Cluster::change_settings(GroupId group, Settings settings) {
   const std::uint64_t version = ++settings.version;
   amend(group, {.settings = std::move(settings)},

@@ -40,6 +40,7 @@ class Cluster {
   GroupChecker& checker(GroupId group) { return checkers_.at(group); }
 
   Duration longest_lateness() const;
+  Duration shortest_lateness() const;
 
   std::vector<Process*>& nodes() { return nodes_; }
   std::vector<Process*>& clients() { return clients_; }  // With the collectors.

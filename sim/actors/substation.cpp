@@ -12,6 +12,7 @@ namespace {
 constexpr Duration catalog_refresh = 30ms;
 constexpr std::size_t offers_at_once = 8;
 constexpr Duration caller_wakes_after = 10ms;
+constexpr Duration slow_after = 20ms;  // A briefer wait is no reason to wait for the caller.
 constexpr Duration caller_awaited_for = 100ms;  // Beyond `lateness`.
 constexpr std::uint64_t impostors_ticket = 1;
 
@@ -349,9 +350,10 @@ Instant Substation::watch(Instant sealed) {
     // P10. A caller that an outage has pushed back keeps on-time records, and is waited for as
     // limits.md says. No push that begins after the outage counts.
     const gateway::CallersQueue* queue = static_cast<Station*>(gateways_[index]->machine());
-    if (queue != nullptr && now <= outages_.held_until() && queue->has_blocked_a_caller()) {
+    if (now > outages_.held_until()) unheld_at_ = now;
+    if (queue != nullptr && now - unheld_at_ >= slow_after && queue->has_blocked_a_caller()) {
       awaits_caller_until_ =
-          outages_.held_until() + cluster_.longest_lateness() + caller_awaited_for;
+          outages_.held_until() + cluster_.shortest_lateness() + caller_awaited_for;
     }
     runs_.at(index).was_paused |= gateway.paused();
     if (gateway.up() && !gateway.paused() && !cluster_.fabric().blocks_what_it_sends(gateway)) {

@@ -88,6 +88,7 @@ class Substation {
   bool spool_decays_;
   bool may_start_;
   Instant reads_slowly_until_ = beginning_of_time;
+  Instant unheld_at_ = start_of_run;
   Instant awaits_caller_until_ = beginning_of_time;
   std::optional<FormerRun> former_;
   std::function<CatalogPtr()> catalog_;

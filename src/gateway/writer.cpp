@@ -178,7 +178,6 @@ void Writer::on_opened(const StreamWriter& writer) {
   put_waiting_back();
   group_.drafts.restart(writer.sent().seal);
   group_.sensors.set_writable(true);
-  group_.side.before_tails();
   group_.claims.on_opened();
   ++context_.counts.streams_opened;
   context_.log({Event::Kind::stream_opened, group_.id});
@@ -246,6 +245,7 @@ Uptime Writer::tend_claims() {
 void Writer::on_tails(const Tails& tails) {
   const Claims::Loading* loading = group_.claims.loading();
   if (loading == nullptr || tails.request != loading->ask.request) return;
+  group_.side.on_tails();
   Sensors& sensors = group_.sensors;
   for (const std::uint32_t index : loading->indexes) {
     if (sensors[index].claim == Claim::loading) sensors.stamper(index) = {};

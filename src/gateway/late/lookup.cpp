@@ -197,7 +197,7 @@ bool Lookup::has_expired(const Offer& offer, Instant base, const Arrival& arriva
                              : Instant{Duration{std::min<std::uint64_t>(offer.key.seq, INT64_MAX)}};
     Instant from = made - (timed ? group_.stream.lateness() : 0ns);
     // An earlier attempt may have found the seal further back, and been saved at its own time.
-    if (timed && (!age || arrival.origin == Origin::unacked)) from = std::min(from, base);
+    if (timed && (!age || arrival.origin != Origin::own)) from = std::min(from, base);
     if (made <= context_.clock + context_.dataset->max_skew &&
         is_retained(offer.key, from, end_of_time))
       return false;

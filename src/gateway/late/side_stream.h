@@ -42,12 +42,9 @@ class SideStream {
            Instant frontier);
   void log(Parcel& parcel, Instant frontier);
 
-  // Call it when tails are about to be loaded. Keys of records up to that base time may then be in
-  // the late log, though no tail has them.
-  void before_tails() {
-    if (drafts_.unacked_batches() > 0 || !drafts_.open().empty())
-      unlisted_through_ = logged_through_;
-  }
+  // Call it when tails are loaded. Keys of records up to that base time may be on their way to the
+  // late log, though no tail has them.
+  void on_tails() { unlisted_through_ = logged_through_; }
   Instant unlisted_through() const { return unlisted_through_; }
 
   StreamId id() const { return has_stream() ? writer_->stream() : StreamId{}; }
