@@ -48,7 +48,13 @@ def test_a_replica_that_is_cut_off_does_not_count_and_is_replaced(marked: Cluste
         with marked.paused(3):
             eventually(lambda: "nodes 4 and 5 cannot reach" in str(status(marked)["held_by"]))
         marked("replace", "--after", "3s")
-        eventually(lambda: status(marked)["groups"][1]["members"] == [3, 4, 6])
+
+        def is_replaced() -> bool:
+            found = status(marked)
+            assert found["groups"][1]["members"] == [3, 4, 6], json.dumps(found)
+            return True
+
+        eventually(is_replaced)
 
 
 def test_the_directorys_nodes_do_not_depose_each_other_for_ever(marked: Cluster) -> None:

@@ -247,7 +247,11 @@ def test_frames_that_waited_in_the_gateway_call_for_no_more_lateness(
     cluster.down()
     gateway = cluster.spawn("gateway", settings(cluster, listing(waiting, slow)))
     wait_for_frames(waiting, 3 * RATE)
+    # If it opened its stream before the frontier had passed them, they would all be saved.
+    gateway.send_signal(signal.SIGSTOP)
     cluster.up()
+    cluster("at", "now-2s", "--wait", "20s")
+    gateway.send_signal(signal.SIGCONT)
 
     def advice() -> dict[str, str]:
         lines = cluster("status", expect=None).stdout.splitlines()

@@ -17,6 +17,8 @@ def with_a_class_down(cluster: Cluster) -> None:
     write(cluster, record("a", 0), record("moved", 0), args=["--class", "quick"])
     write(cluster, record("far", 0), args=["--class", "remote"])
     cluster("sensors", "moved", "--move-to-class", "remote")
+    # The trigger starts at the stable instant, which must be past the move.
+    eventually(lambda: quick_names(cluster) == ["a"])
     add(cluster, "v > 5", "0s", "0s", "--class", "quick")
     cluster("dataset", "set", "live", "--retention", "1h", "--yes")
     for node in 3, 4:
