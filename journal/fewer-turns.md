@@ -34,6 +34,17 @@ So resting saves 8 to 12%, and costs 2 ms at p99 where there is CPU to spare. Th
 
 These are the quiet runs only, one of each. The noisy runs collapsed in both variants, and one rejected 457,743 records as late. So the gain of 5 to 8% is likely, and the change at p99 is not proven.
 
+## Against 0.8.0
+
+With whole groups, the spliced picture, the cheaper packer and the bug fixes too, at eb318b63. `real-fleet` on 55 groups for 10 s, in three alternate runs on a quiet machine, with nothing refused or rejected:
+
+| | CPU | p50 | p99 |
+|---|---|---|---|
+| 0.8.0 | 1,312, 1,244 and 1,192 | 6.0, 5.6 and 5.5 | 118.5, 12.1 and 10.6 |
+| Now | 1,111, 1,119 and 1,053 | 5.1, 5.0 and 4.8 | 7.9, 7.9 and 6.7 |
+
+That is 0.89 of the CPU, where the aim is 0.55. The floor was not run beside them.
+
 ## What went wrong
 
 - **The standby waited twice as long.** Its patience grows with the frontier's age, and rests age the frontier with no fault. It now leaves out the first 20 ms.

@@ -670,6 +670,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Two scripts led each other into a group that was too new](two-scripts-led-each-other-into-a-new-group.md)
 - [Two slow nodes made a gateway's first frames `future`](slow-nodes-made-frames-future.md)
 - [Two slow nodes outvoted a script that was starting](slow-nodes-outvoted-a-script.md)
+- [Two stalls that a quicker CI found](two-stalls-that-a-quicker-ci-found.md)
 - [Two system tests left something to chance](two-system-tests-left-something-to-chance.md)
 - [Under overload, memory and logs grew without bound](overload-starved-the-workers.md)
 - [Waiting for a missing cause took the cores that recovery needed](a-missing-cause-took-the-cores.md)
