@@ -15,6 +15,7 @@ LoneReplica::LoneReplica(fs::path folder, const Settings& settings, const Histor
   CHECK(keep || !fs::exists(folder_), "the folder would be deleted afterwards, so it must be new");
   disk_ = must(open_disk(folder_));
   config_.settings = settings;
+  config_.level = own_level;
   restart();
 }
 

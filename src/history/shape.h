@@ -8,6 +8,9 @@
 
 namespace freezeframe {
 
+// docs/stored-formats.md has both. Each is also the version in such a block's table of contents.
+enum class BlockFormat : std::uint8_t { first = 1, second };
+
 // Tests and the simulator shrink them, to reach every path with little data.
 struct HistoryShape {
   // A segment of the log. At 10 MB/s one fills in 0.4 s. A long log gets larger ones.
@@ -36,6 +39,9 @@ struct HistoryShape {
   // A picture decodes one slice of a block: this many records for each sensor, or in all.
   std::size_t slice_records_per_sensor = 64;
   std::size_t slice_records = 4096;
+  // Of new blocks. Peers copy each other's files, so the compactor raises it with the config's
+  // level. The second has twice as many records of each sensor in a slice.
+  BlockFormat format = BlockFormat::first;
   // Sensors are read, and checked, together if they have no more than this in a block between them.
   // At 1,000 records a second each is alone, and a picture takes at most 700 reads at any rate.
   std::size_t band_bytes = 16 << 10;

@@ -1,4 +1,5 @@
 // Any bytes, as a tile of a block or a band of a rollup, do no harm.
+#include "history/blocks/pages.h"
 #include "history/reading/interleave.h"
 #include "history/upkeep/rollup_file.h"
 #include "wire/records_encoding.h"
@@ -16,6 +17,23 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (RunColumns columns; runs.size() < 4; runs.push_back(columns)) {
     const Result<SensorRun> run = RunCodec::next(tile);
     if (!run || !RunCodec().get_columns(*run, layouts, columns) || columns.count == 0) break;
+  }
+  // The ranges of a run that a node would send, and any bytes in their place.
+  const ChannelPlan picked{{.picks = {{.channel = 2}}}};
+  codec::Reader stored({data, size});
+  Bytes sent(data, data + size);
+  if (const Result<SensorRun> run = RunCodec::next(stored); run && !run->head.empty()) {
+    std::vector<ByteSpan> ranges;
+    add_ranges(*run, picked[0].picks, ranges);
+    sent.clear();
+    for (const ByteSpan range : ranges) sent.insert(sent.end(), range.begin(), range.end());
+    Records rows{.layouts = {layouts.begin(), layouts.end()}};
+    std::ignore = RunCodec().get_latest(*run, Instant{}, rows);
+  }
+  codec::Reader received(sent);
+  if (const Result<SensorRun> run = next_sent_run(received, picked)) {
+    RunColumns columns;
+    std::ignore = RunCodec().get_columns(*run, layouts, columns, {.picks = picked[0].picks});
   }
   const ChannelPlan plan;
   Interleaver page(plan, 1 + size, 1000);

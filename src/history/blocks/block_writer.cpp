@@ -19,10 +19,12 @@ constexpr std::size_t tries_per_slice = 16;
 // A run of 512 sampled values takes a third less for each than one of 64.
 std::size_t run_length_for(const HistoryShape& shape, const Records& picture) {
   constexpr std::size_t longer_for_counts = 8;
+  const std::size_t longer_for_others = shape.format == BlockFormat::first ? 1 : 2;
   std::size_t sum = 0;
   for (const std::uint32_t layout : picture.layout)
-    sum += std::ranges::any_of(picture.layouts[layout], is_counts, &Field::type) ? longer_for_counts
-                                                                                 : 1;
+    sum += std::ranges::any_of(picture.layouts[layout], is_counts, &Field::type)
+               ? longer_for_counts
+               : longer_for_others;
   return shape.slice_records_per_sensor * sum / std::max<std::size_t>(picture.size(), 1);
 }
 
@@ -33,6 +35,7 @@ BlockWriter::BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint)
       checkpoint_(checkpoint),
       run_length_(run_length_for(shape, checkpoint.latest.rows())),
       slicer_(checkpoint.latest.rows()) {
+  file_.contents.version = raw(shape.format);
   file_.contents.from = checkpoint.at;
 }
 
@@ -132,6 +135,9 @@ std::uint32_t BlockWriter::index_of(const Layout& layout) {
 void BlockWriter::add_slice(const Slicer::Cut& cut) {
   file_.contents.slice_starts.push_back(slices_.empty() ? checkpoint_.at : cut.stamps.least);
   file_.contents.slice_digests.push_back(checkpoint_.digest);
+  // The usual runs of a crowded group must stay cheap, to write and for a picture.
+  trial_.set_longer(shape_.format == BlockFormat::second &&
+                    2 * shape_.slice_records_per_sensor * cut.ends.size() > shape_.slice_records);
   Slice slice;
   slice.runs.reserve(slices_.empty() ? cut.amount.bytes : slices_.back().runs.size() * 17 / 16);
   slice.ends.reserve(cut.ends.size());
@@ -148,7 +154,7 @@ void BlockWriter::add_slice(const Slicer::Cut& cut) {
     if (number + 1 < sensors_.size()) sensors_[number + 1].tally.prefetch_strip();
     if (number + 2 < sensors_.size()) prefetch_bytes(&sensors_[number + 2], sizeof(SensorState));
     prefetch_bytes(slice.runs.data() + start, std::min(last_size, slice.runs.capacity() - start));
-    codec_.put(slice.runs, run, layout_index, trial_);
+    codec_.put(slice.runs, run, layout_index, trial_, shape_.format);
     slice.ends.emplace_back(run.sensor, slice.runs.size());
     state.sensor = run.sensor;
     last_size = slice.runs.size() - start;

@@ -120,6 +120,9 @@ Result<FileRef> write_index(Tree& tree, std::span<const FileRef> children,
     rejected.cover(child.rejected);
   }
   TreeFileWriter index;
+  // Strips are read without their block's table of contents, so this one must refuse in its place.
+  for (const Source& source : sources)
+    index.contents.version = std::max(index.contents.version, source.file.contents().version);
   index.contents.from = children.front().from;
   index.contents.to = children.back().to;
   index.contents.children.assign(children.begin(), children.end());

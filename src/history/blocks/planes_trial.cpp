@@ -27,7 +27,7 @@ PlanesTrial::Rest& PlanesTrial::rest_of(const Run& run) {
 }
 
 bool PlanesTrial::is_due(const Run& run) {
-  if (run.count < records_min) return false;
+  if (run.count < (longer_ ? 2 : 1) * records_min) return false;
   if (winners_.contains(run.sensor)) return true;
   Rest& rest = rest_of(run);
   if (rest.left == 0) return true;

@@ -18,6 +18,9 @@ class PlanesTrial {
     std::size_t packed_size = 0;  // Of its values.
   };
 
+  // Whether a run must be twice as long as usual to be tried.
+  void set_longer(bool longer) { longer_ = longer; }
+
   bool is_due(const Run& run);
   void note(const Run& run, std::size_t planes_size);
 
@@ -30,6 +33,7 @@ class PlanesTrial {
   // Runs are alike if they have one layout, and their records pack to nearly the same size.
   Rest& rest_of(const Run& run);
 
+  bool longer_ = false;
   boost::unordered_flat_map<std::uint64_t, Rest> rests_;
   boost::unordered_flat_set<SensorId> winners_;  // Planes were no larger for their last long run.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
+#include "history/blocks/column_format.h"
 #include "history/blocks/copy_field.h"
 #include "history/blocks/planes.h"
 
@@ -11,6 +12,12 @@ namespace {
 
 // zstd seldom beats a waveform, so then it is tried only if a sensor has a slice nearly to itself.
 constexpr std::size_t planes_records_min_for_waveforms = 2048;
+
+// Values get pages only if they take so many times as much room as the list of those would.
+constexpr std::size_t pages_to_list_min = 16;
+
+// Stands where the first format has a count, which is never zero.
+constexpr std::uint8_t second_format_mark = 0;
 
 using Packed = boost::container::static_vector<Strided, ColumnPacker::columns_max>;
 
@@ -30,6 +37,8 @@ T entry_as(std::uint64_t entry) {
 
 template <class T>
 void extend(std::vector<T>& into, const Column& column, std::size_t first, std::size_t last) {
+  // A picture adds one row at a time, for which `resize` would cost a call.
+  if (last == first + 1) return into.push_back(entry_as<T>(column[first]));
   into.resize(into.size() + last - first);
   const std::span<T> added = std::span(into).last(last - first);
   if (!column.is_line()) {
@@ -112,11 +121,13 @@ std::uint8_t* RunCodec::put_channels(std::uint8_t* to, const RunColumns& run,
   Packed packed;
   std::array<bool, Packed::static_capacity> has_counts{};
   has_waveform_ = false;
+  channel_ends_.clear();
   const auto put_packed = [&] {
     if (!packed.empty()) packer_.pack({packed.data(), packed.size()}, run.count);
     for (std::size_t i = 0; i < packed.size(); ++i) {
       std::uint8_t* const column = std::exchange(to, packer_.put(to, i));
       if (has_counts[i]) to = try_waveform(column, to, packed[i], run.count);
+      channel_ends_.push_back(to);
     }
     packed.clear();
   };
@@ -126,7 +137,7 @@ std::uint8_t* RunCodec::put_channels(std::uint8_t* to, const RunColumns& run,
     if (is_bytes(field.type)) {
       put_packed();
       copy_field(field, run.count, values.first, values.stride, to, field.size);
-      to += run.count * field.size;
+      channel_ends_.push_back(to += run.count * field.size);
       continue;
     }
     if (packed.size() == Packed::capacity()) put_packed();
@@ -137,7 +148,25 @@ std::uint8_t* RunCodec::put_channels(std::uint8_t* to, const RunColumns& run,
   return to;
 }
 
-void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, PlanesTrial& trial) {
+// Leaves the list empty if the channels are too few or too small to have a page each.
+void RunCodec::list_pages(const std::uint8_t* first) {
+  constexpr std::size_t usual_entry_size = 2 + sizeof(PageEntry::checksum);
+  const std::size_t channels = channel_ends_.size();
+  if (channels < 2 || ByteSpan(first, channel_ends_.back()).size() <
+                          pages_to_list_min * usual_entry_size * channels)
+    return;
+  page_list_.resize(channels * (varint_size_max + sizeof(PageEntry::checksum)));
+  std::uint8_t* to = page_list_.data();
+  for (const std::uint8_t* end : channel_ends_) {
+    const ByteSpan page(std::exchange(first, end), end);
+    to = put_varint(to, page.size());
+    store(std::exchange(to, to + sizeof(PageEntry::checksum)), page_checksum(page));
+  }
+  page_list_.resize(to - page_list_.data());
+}
+
+void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, PlanesTrial& trial,
+                   BlockFormat format) {
   const std::size_t count = run.count;
   const std::size_t record_size = size_of(*run.layout);
   const std::size_t room =
@@ -160,24 +189,56 @@ void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, Plan
     if (in_planes) end = std::ranges::copy(planes, put_varint(values_start, planes.size())).out;
   }
 
-  std::array<std::uint8_t, 4 * varint_size_max> head{};
-  std::uint8_t* head_end = put_varint(put_varint(head.data(), raw(run.sensor)), layout);
-  head_end = put_varint(head_end, count * 4 + (in_planes ? 2 : 0) + (run.carried ? 1 : 0));
-  head_end = put_varint(head_end, end - columns_.data());
-  out.insert(out.end(), head.data(), head_end);
-  out.insert(out.end(), columns_.data(), end);
+  const bool is_second = format == BlockFormat::second;
+  page_list_.clear();
+  if (is_second && !in_planes) list_pages(values_start);
+  std::uint8_t* const pages = page_list_.empty() ? end : values_start;
+
+  std::array<std::uint8_t, 7 * varint_size_max> sizes{};
+  std::uint8_t* to = put_varint(put_varint(sizes.data(), raw(run.sensor)), layout);
+  if (is_second) *to++ = second_format_mark;
+  to = put_varint(to, count * 4 + (in_planes ? 2 : 0) + (run.carried ? 1 : 0));
+  if (is_second) to = put_varint(to, page_list_.size());
+  if (!page_list_.empty()) to = put_varint(to, end - pages);
+  to = put_varint(to, pages - columns_.data());
+  const std::size_t start = out.size();
+  out.insert(out.end(), sizes.data(), to);
+  out.insert(out.end(), page_list_.begin(), page_list_.end());
+  out.insert(out.end(), columns_.data(), pages);
+  if (!is_second) return;
+  store(sizes.data(), page_checksum(ByteSpan(out).subspan(start)));
+  out.insert(out.end(), sizes.data(), sizes.data() + sizeof(PageEntry::checksum));
+  out.insert(out.end(), pages, end);
 }
 
-Result<SensorRun> RunCodec::next(codec::Reader& tile) {
+Result<std::pair<SensorRun, std::size_t>> RunCodec::next_head(codec::Reader& tile) {
+  const ByteSpan all = codec::Reader(tile).take(tile.left());
   SensorRun run;
   run.sensor = static_cast<SensorId>(next_varint(tile));
   run.layout = next_varint(tile);
-  const std::uint64_t count_and_bits = next_varint(tile);
+  std::uint64_t count_and_bits = next_varint(tile);
+  const bool is_second = count_and_bits == second_format_mark;
+  if (is_second) count_and_bits = next_varint(tile);
   run.count = count_and_bits / 4;
   run.in_planes = (count_and_bits & 2) != 0;
   run.carried = (count_and_bits & 1) != 0;
-  run.columns = tile.take(next_varint(tile));
+  const std::size_t list_size = is_second ? next_varint(tile) : 0;
+  const std::size_t pages_size = list_size > 0 ? next_varint(tile) : 0;
+  const std::size_t columns_size = next_varint(tile);
+  run.page_list = tile.take(list_size);
+  run.columns = tile.take(columns_size);
+  if (is_second) {
+    tile.take(sizeof(PageEntry::checksum));
+    run.head = all.first(all.size() - tile.left());
+  }
   if (!tile.ok() || run.count == 0 || run.count > run_records_max) return malformed();
+  return std::pair(run, pages_size);
+}
+
+Result<SensorRun> RunCodec::next(codec::Reader& tile) {
+  auto [run, pages_size] = TRY(next_head(tile));
+  run.pages = tile.take(pages_size);
+  if (!tile.ok()) return malformed();
   return run;
 }
 
@@ -207,11 +268,25 @@ Result<> RunCodec::get_fields(const SensorRun& run, const Layout& layout, codec:
     }
     return {};
   }
+  const bool in_pages = !run.page_list.empty();
+  // A page need not be passed over to its end, but only until the last wanted frame is whole.
+  const std::size_t count =
+      in_pages ? std::min<std::size_t>(run.count, last + packing::frame_size) : run.count;
+  codec::Reader list(run.page_list);
+  codec::Reader pages(run.pages);
   auto pick = picks.begin();
   for (std::size_t place = 0; place < layout.size(); offset += layout[place++].size) {
     while (pick != picks.end() && (pick->channel < place || pick->channel >= layout.size())) ++pick;
     if (!picks.empty() && pick == picks.end()) return {};
     const bool is_picked = picks.empty() || pick->channel == place;
+    if (in_pages) {
+      // The pages after this one let its last frames be read in place.
+      if (is_picked) in = codec::Reader(codec::Reader(pages).take(pages.left()));
+      const std::size_t size = PageEntry::next(list).size;
+      if (is_picked || run.has_all_pages) pages.take(size);
+      if (!list.ok() || !pages.ok()) return malformed();
+      if (!is_picked) continue;
+    }
     const Field& field = layout[place];
     const auto get_number = [&](auto& words, auto decode) {
       if (words.size() < last) words.resize(last);
@@ -219,9 +294,7 @@ Result<> RunCodec::get_fields(const SensorRun& run, const Layout& layout, codec:
       if (is_picked)
         take(field, offset, reinterpret_cast<const std::uint8_t*>(&words[first]), sizeof words[0]);
     };
-    const auto unpack = [&](auto words) {
-      get_packed(in, run.count, words, is_picked ? first : 0);
-    };
+    const auto unpack = [&](auto words) { get_packed(in, count, words, is_picked ? first : 0); };
     if (is_bytes(field.type)) {
       const ByteSpan blobs = in.take(std::size_t{run.count} * field.size);
       if (in.ok() && is_picked) take(field, offset, blobs.data() + first * field.size, field.size);
@@ -234,7 +307,7 @@ Result<> RunCodec::get_fields(const SensorRun& run, const Layout& layout, codec:
     }
     if (!in.ok()) return malformed();
   }
-  if (!in.ok() || !in.at_end()) return malformed();
+  if (!in.ok() || !(in_pages ? list.at_end() && pages.at_end() : in.at_end())) return malformed();
   return {};
 }
 
@@ -271,7 +344,7 @@ Result<> RunCodec::get_rows(const SensorRun& run, codec::Reader& in, std::size_t
   get_after_stamps(in, run_);
   const std::size_t row = into.size();
   const std::size_t count = last - first;
-  into.sensor.resize(row + count, run.sensor);
+  count == 1 ? into.sensor.push_back(run.sensor) : into.sensor.resize(row + count, run.sensor);
   extend(into.stamp, run_.stamps, first, last);
   extend(into.time, run_.leads, first, last);
   for (std::size_t i = row; i < row + count; ++i) {
@@ -285,7 +358,7 @@ Result<> RunCodec::get_rows(const SensorRun& run, codec::Reader& in, std::size_t
   const Layout& layout = into.layouts[run.layout];
   const std::size_t size = size_of(layout);
   const std::size_t at = into.values.size();
-  into.layout.resize(row + count, run.layout);
+  extend(into.layout, {run.layout}, 0, count);
   extend(into.offset, {at, size}, 0, count);
   into.values.resize(at + count * size);
   const auto take = [&](const Field& field, std::size_t offset, const std::uint8_t* from,

@@ -6,6 +6,7 @@
 #include "history/blocks/column_packer.h"
 #include "history/blocks/planes_trial.h"
 #include "history/blocks/waveform.h"
+#include "history/shape.h"
 #include "wire/channel_plan.h"
 
 namespace freezeframe::storage {
@@ -20,8 +21,27 @@ struct SensorRun {
   // Its first record comes from before the slice, so that a picture needs no other slice.
   bool carried = false;
   bool in_planes = false;  // Its values are; otherwise they are packed, as the rest always is.
-  ByteSpan columns;
+  ByteSpan columns;        // The plain ones; and then the values, unless those are in pages.
+
+  // These are empty in the first format.
+  ByteSpan head;       // All of the run but its pages. It ends with its own checksum.
+  ByteSpan page_list;  // A `PageEntry` for each channel, or for none.
+  ByteSpan pages;
+  bool has_all_pages = true;  // Otherwise only those of the channels that a reader has picked.
 };
+
+struct PageEntry {
+  std::size_t size = 0;
+  std::uint32_t checksum = 0;
+
+  static PageEntry next(codec::Reader& list) {
+    return {next_varint(list), list.next<std::uint32_t>()};
+  }
+};
+
+inline std::uint32_t page_checksum(ByteSpan bytes) {
+  return static_cast<std::uint32_t>(checksum(bytes));
+}
 
 // A run before it is packed, or once it is unpacked.
 struct RunColumns {
@@ -72,10 +92,13 @@ struct RunParts {
 class RunCodec {
  public:
   // Appends the run. `layout` is the index of its layout.
-  void put(Bytes& out, const RunColumns& run, std::uint32_t layout, PlanesTrial& trial);
+  void put(Bytes& out, const RunColumns& run, std::uint32_t layout, PlanesTrial& trial,
+           BlockFormat format);
 
   // The next run of a tile. This and those below are safe on any bytes.
   static Result<SensorRun> next(codec::Reader& tile);
+  // The same without its pages, whose size it gives too.
+  static Result<std::pair<SensorRun, std::size_t>> next_head(codec::Reader& tile);
 
   // Append to `into` the run's own records stamped in (after, through], or its latest by `at`.
   // The run's layout must be that of the same index in `into`.
@@ -91,6 +114,7 @@ class RunCodec {
   std::uint8_t* put_channels(std::uint8_t* to, const RunColumns& run, std::size_t record_size);
   std::uint8_t* try_waveform(std::uint8_t* packed, std::uint8_t* end, Strided values,
                              std::size_t count);
+  void list_pages(const std::uint8_t* first);
   template <class Take>
   Result<> get_fields(const SensorRun& run, const Layout& layout, codec::Reader& in,
                       std::size_t first, std::size_t last, std::span<const PickedChannel> picks,
@@ -102,6 +126,8 @@ class RunCodec {
   std::vector<std::uint32_t> narrow_;
   std::vector<std::uint64_t> wide_;
   Bytes columns_;
+  std::vector<const std::uint8_t*> channel_ends_;  // In those.
+  Bytes page_list_;
   ColumnPacker packer_;
   WaveformCodec waveforms_;
   bool has_waveform_ = false;  // The run that is being put has.

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "history/reading/remote_files.h"
+#include "history/shape.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -24,9 +25,9 @@ Result<FileContents> parse_contents(const FileRef& ref, ByteSpan bytes) {
     return fail(ErrorCode::damaged, "the checksum of its contents does not match");
   }
   FileContents contents = TRY(deserialize<FileContents>(bytes));
-  if (contents.version != storage_version) {
-    return fail(ErrorCode::invalid, "it has format {}, and this program reads format {}",
-                contents.version, storage_version);
+  if (contents.version < raw(BlockFormat::first) || contents.version > raw(BlockFormat::second)) {
+    return fail(ErrorCode::invalid, "it has format {}, and this program reads formats 1 to {}",
+                contents.version, raw(BlockFormat::second));
   }
   const std::size_t slices = contents.slice_starts.size();
   const std::size_t parts =

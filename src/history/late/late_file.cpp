@@ -15,6 +15,7 @@ constexpr std::size_t bytes_per_weight = 128;
 // A picture with late records reads one of these besides a block, so it has thinner slices, in
 // fewer bands.
 HistoryShape late_shape(HistoryShape shape) {
+  shape.format = BlockFormat::first;  // No scan reads these.
   shape.slice_records = std::max<std::size_t>(shape.slice_records / 4, 1);
   shape.slice_records_per_sensor = std::max<std::size_t>(shape.slice_records_per_sensor / 2, 1);
   shape.band_bytes *= 16;

@@ -40,6 +40,7 @@ void Compactor::configure(const Config& config) {
   const Settings& settings = config.settings;
   configured_ = true;
   is_live_ = settings.kind == DatasetKind::live;
+  format_ = config.level >= FeatureLevel::release_0_9 ? BlockFormat::second : BlockFormat::first;
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
   retention_.note_absences(config);
@@ -264,6 +265,7 @@ void Compactor::build(const BaseStep& step) {
                       has_revisions_,
                       store_.frontier != end_of_time};
   inputs.sources.after.reset();
+  inputs.shape.format = format_;
   // Each slice repeats the picture, and such a block must be no larger than its log.
   if (is_cramped() && retention_.is_pressed()) inputs.shape.slice_records = shape_.block_bytes;
   if (step.to > base.at()) inputs.rejections = store_.index.with_rejections(step.to);

@@ -85,6 +85,7 @@ class Compactor {
   const std::function<void()> on_installed_;
   const std::function<void(const FileRef&)> on_damaged_;
   HistoryShape shape_ = store_.shape;
+  BlockFormat format_ = BlockFormat::first;
   Instant fitted_at_ = beginning_of_time;
   std::vector<FormerRollup> rollup_steps_;  // The present one is the last.
   std::vector<Instant> closed_seals_;       // Of the config's closed streams, in order.

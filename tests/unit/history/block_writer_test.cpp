@@ -125,6 +125,7 @@ TEST(BlockWriter, GivesTheSameFilesHoweverTheRecordsWereBatched) {
     std::mt19937_64 random(seed);
     HistoryShape shape = HistoryShape::tiny();
     shape.slice_records = 1 + random() % (seed % 2 == 0 ? 30 : 900);
+    shape.format = seed % 4 < 2 ? BlockFormat::first : BlockFormat::second;
     const Records records = untidy_fleet(random);
     const std::vector<Instant> ends{block_start + 1ms * (random() % 50), block_start + 1s};
     Rows order = all_rows_of(records);

@@ -416,6 +416,26 @@ TEST_F(Damage, TheLastBatchOfAnIdleArchiveIsNoTornWrite) {
   EXPECT_TRUE(rig->damaged());
 }
 
+TEST_F(Damage, FilesOfTheSecondFormatWaitForTheLevelAndAreAlikeOnPeers) {
+  const auto versions = [&](bool of_indexes) {
+    std::set<int> found;
+    for (const auto& [path, ref] : refs_by_path()) {
+      if (ref.has_children() == of_indexes)
+        found.insert(TreeFile::open(tree_folder(), ref).value().contents().version);
+    }
+    return found;
+  };
+  fill(200);
+  EXPECT_EQ(versions(false), std::set{1});
+  EXPECT_EQ(versions(true), std::set{1});
+  traffic.config.level = FeatureLevel::release_0_9;
+  fill(200);
+  EXPECT_EQ(versions(false), (std::set{1, 2}));
+  EXPECT_EQ(versions(true), (std::set{1, 2}));
+  EXPECT_EQ(tree_of(rig), tree_of(peer));
+  traffic.check_all(rig);
+}
+
 TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   traffic.in_tables = true;
   fill(100);

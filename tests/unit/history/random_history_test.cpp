@@ -41,6 +41,10 @@ void crash(Traffic& traffic, Rig& rig) {
 
 void live(Traffic& traffic, Rig& rig, int rounds) {
   for (int round = 0; round < rounds && !testing::Test::HasFailure(); ++round) {
+    if (round == rounds / 3) {  // So every history has blocks of both formats.
+      traffic.config.level = FeatureLevel::release_0_9;
+      rig.configure(traffic.config);
+    }
     traffic.grow(1 + static_cast<int>(traffic.below(8)));
     traffic.append_to(rig);
     stumble(traffic, rig);

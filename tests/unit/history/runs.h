@@ -5,14 +5,14 @@
 
 namespace freezeframe::storage {
 
-inline Bytes run_of(const Records& records) {
+inline Bytes run_of(const Records& records, BlockFormat format = BlockFormat::first) {
   SensorQueue queue(records.sensor[0]);
   for (std::size_t row = 0; row < records.size(); ++row) queue.add(records[row], 0);
   RunColumns run;
   queue.get_run(0, records.size(), records.layouts, run);
   Bytes bytes;
   PlanesTrial trial;
-  RunCodec().put(bytes, run, 0, trial);
+  RunCodec().put(bytes, run, 0, trial, format);
   return bytes;
 }
 
