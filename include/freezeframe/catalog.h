@@ -320,6 +320,10 @@ struct DatasetHead {
   NameChanges name_changes;
   // Given up by forced recoveries. Only a read that needs a group which was recovered is `lost`.
   std::vector<LostSpan> given_up;
+  // After a loss of power, two sound disks of a group go on without the third, where they would
+  // wait for an operator. Off, since an old disk could then lose saved records unseen. Turn it on
+  // if no disk is ever put back from a copy. See journal/three-voters-within-seconds.md.
+  bool trusts_disks = false;
 
   std::uint64_t labels_version(GroupId group) const;
 
@@ -452,6 +456,7 @@ struct Catalog {
   std::map<std::string, bool> credentials;  // By serial number: whether it was revoked.
   std::set<NodeId> drained_for_now;         // Those of `drained` that `rebalance` will put back.
   std::uint64_t drained_version = 0;        // It rises with each change of `drained`.
+  std::set<GroupId> forced;                 // A recovery of each has been forced, or was about to.
 
   std::string_view host_of(NodeId node) const;  // Empty if it is unknown.
 

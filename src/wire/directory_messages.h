@@ -40,6 +40,7 @@ struct DatasetOptions {
   std::string sensor_class{default_class};                  // Whose `lateness` that is.
   std::optional<std::optional<Duration>> rollup;            // An empty inner value is "none".
   std::optional<std::optional<Duration>> rollup_retention;  // As `retention`.
+  std::optional<bool> trusts_disks;
 };
 
 struct CreateDataset {

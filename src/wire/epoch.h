@@ -94,6 +94,7 @@ struct Settings {
   Instant unchecked_from = end_of_time;     // E1. A trigger may yet need the instants from here on.
   std::vector<Hold> rollup_holds;           // The rollups of these outlive `rollup_retention`.
   std::optional<NameChanges> name_changes;  // Empty if an earlier release has passed these on.
+  bool trusts_disks = false;                // S6. No disk is ever put back from a copy.
 };
 
 struct Stream {

@@ -122,6 +122,9 @@ struct Keeping {
   // past what the retention would now let go.
   Instant short_until = beginning_of_time;
   std::optional<Inventory> inventory;  // Always given.
+  // E7. Its base lists files of these spans that it has yet to fetch. The fields above count them
+  // as kept.
+  std::vector<Hold> unfetched;
 };
 
 // What a peer's monotonic clock has at least come to, by its last Hello.
@@ -266,6 +269,9 @@ struct Report {
   Instant revisions_final_before = beginning_of_time;
   Instant clock = beginning_of_time;  // The latest that it takes the present to be.
   Duration uptime{};                  // Of this incarnation.
+  // I6. Enough other nodes have answered its canvass; and where the directory says the group is.
+  bool canvassed = false;
+  Nodes listed_on;
 };
 
 // I3. The sender refuses this incarnation, whose data is of another life.
@@ -299,6 +305,7 @@ struct Amend {
     // `replacements` of the config that the asker saw. A late repeat then cannot undo a later
     // change.
     std::optional<std::uint64_t> after;
+    bool at_once = false;  // R1. The group is short of a voter, so the history may follow.
   };
 
   std::optional<Settings> settings;
@@ -312,6 +319,7 @@ struct Amend {
   // still being formed, so that no client has used it.
   Instant clock = beginning_of_time;
   bool is_forming = false;
+  bool is_noted = false;  // I9. The directory has logged this recovery, or is itself forced.
 };
 
 // How many of the cluster's groups have copies closer together than its nodes allow.
@@ -372,6 +380,8 @@ struct AskStatus {
   std::optional<UnusedNodes> unused;  // With `placed`.
   bool measures_room = false;         // `NodeFacts::free_bytes` is otherwise up to a second old.
   bool wants_moves = false;
+  // E7. From the directory's writer, to a newcomer: the replica that it replaces may yet return.
+  Duration history_can_wait{};
 };
 
 // To the directory's writer, from a replica that has met an id which it was not told of (D1), or
@@ -390,6 +400,10 @@ struct CanvassAnswer {
   std::optional<Nodes> drained;        // As in `unused`.
   std::optional<UnusedNodes> unused;   // As the directory last told it. An empty disk cannot say.
   std::optional<std::uint64_t> place;  // O9. A checksum of its address and its data folder.
+  // I9. From a replica of a directory that has never been forced: the term that it works in. Its
+  // writer adds the group's nodes, unless that has ever been forced.
+  Term directory_term;
+  Nodes listed_on;
 };
 
 struct ReplicaStatus {
@@ -466,6 +480,10 @@ struct ReplicaStatus {
   };
   std::optional<std::vector<Move>> moves;  // If wanted: all out of this group that it has noted.
   std::optional<Instant> final_through;    // As in a Report. Release 0.8.0 gives none.
+  // Peers that are up, but were left out of the view for most of the last ten seconds; and those of
+  // them that were for most of the last minute.
+  Nodes lagging;
+  Nodes limping;
 };
 
 using GroupMessage =
