@@ -252,6 +252,18 @@ struct LostSpan {
   Instant through;
 };
 
+// The directory has lost changes that one group had been told of. Reads that would need them are
+// `lost`, unless they go by current names.
+struct LostLabels {
+  std::uint32_t place = 0;         // Of the group, in its dataset's `groups`.
+  std::uint64_t version = 0;       // The dataset's `settings_version` that tells the group of this.
+  Instant after;                   // Its sensors' labels are unknown for the instants past this,
+  std::optional<Instant> through;  // and up to this. Empty until the group has heard.
+  // So are those of the sensors with the ids in [from, to), for all instants up to `through`.
+  std::uint64_t sensors_from = 0;
+  std::uint64_t sensors_to = 0;
+};
+
 // Rows of one sensor that an import has begun to save. It is noted before the first is sent.
 struct ImportedRows {
   SensorId sensor{};
@@ -324,6 +336,7 @@ struct DatasetHead {
   // wait for an operator. Off, since an old disk could then lose saved records unseen. Turn it on
   // if no disk is ever put back from a copy. See journal/three-voters-within-seconds.md.
   bool trusts_disks = false;
+  std::vector<LostLabels> lost_labels;
 
   std::uint64_t labels_version(GroupId group) const;
 
@@ -349,10 +362,20 @@ class NameIndex {
   void add(const SharedVector<Sensor>& sensors, SensorId id);
 
  private:
-  void insert(const Sensor& sensor);
+  static constexpr std::uint32_t no_link = UINT32_MAX;
 
-  SharedVector<SensorId> slots_;  // A hash table with linear probing, at most half full.
-  std::size_t used_ = 0;
+  struct Link {
+    std::uint32_t hash = 0;
+    SensorId sensor{};
+    std::uint32_t next = no_link;
+  };
+
+  std::size_t bucket_of(std::uint32_t hash) const;
+  void add_bucket();
+
+  // Linear hashing: each name splits one bucket, so the table is never rebuilt.
+  SharedVector<std::uint32_t> buckets_;  // The first link of each.
+  SharedVector<Link> links_;
 };
 
 struct Dataset : DatasetHead {

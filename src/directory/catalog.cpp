@@ -13,9 +13,9 @@
 namespace freezeframe {
 namespace {
 
-constexpr SensorId vacant{UINT32_MAX};
-
-std::size_t hash_of(const std::string& name) { return std::hash<std::string>()(name); }
+std::uint32_t hash_of(const std::string& name) {
+  return static_cast<std::uint32_t>(std::hash<std::string>()(name));
+}
 
 bool has_tags(const Sensor& sensor, const std::vector<Tag>& tags) {
   return std::all_of(tags.begin(), tags.end(), [&](const Tag& tag) {
@@ -68,30 +68,43 @@ std::uint64_t Timing::load() const {
 }
 
 const Sensor* NameIndex::find(const SharedVector<Sensor>& sensors, const std::string& name) const {
-  if (slots_.empty()) return nullptr;
-  const std::size_t mask = slots_.size() - 1;
+  if (buckets_.empty()) return nullptr;
+  const std::uint32_t hash = hash_of(name);
   const Sensor* found = nullptr;
-  for (std::size_t slot = hash_of(name); slots_[slot & mask] != vacant; ++slot) {
-    const Sensor& sensor = sensors[raw(slots_[slot & mask])];
+  for (std::uint32_t link = buckets_[bucket_of(hash)]; link != no_link; link = links_[link].next) {
+    if (links_[link].hash != hash) continue;
+    const Sensor& sensor = sensors[raw(links_[link].sensor)];
     if (sensor.name == name && (found == nullptr || sensor.id < found->id)) found = &sensor;
   }
   return found;
 }
 
 void NameIndex::add(const SharedVector<Sensor>& sensors, SensorId id) {
-  if (2 * used_ < slots_.size()) return insert(sensors[raw(id)]);
-  *this = {};
-  for (std::size_t left = std::bit_ceil(3 * sensors.size()); left > 0; --left)
-    slots_.push_back(vacant);
-  for (const Sensor& sensor : sensors) insert(sensor);
+  if (buckets_.empty()) buckets_.push_back(no_link);
+  const std::uint32_t hash = hash_of(sensors[raw(id)].name);
+  const std::size_t bucket = bucket_of(hash);
+  for (std::uint32_t link = buckets_[bucket]; link != no_link; link = links_[link].next) {
+    if (links_[link].hash == hash && links_[link].sensor == id) return;
+  }
+  links_.push_back({hash, id, buckets_[bucket]});
+  buckets_.edit(bucket) = static_cast<std::uint32_t>(links_.size() - 1);
+  add_bucket();
 }
 
-void NameIndex::insert(const Sensor& sensor) {
-  const std::size_t mask = slots_.size() - 1;
-  std::size_t slot = hash_of(sensor.name);
-  while (slots_[slot & mask] != vacant) ++slot;
-  slots_.edit(slot & mask) = sensor.id;
-  ++used_;
+std::size_t NameIndex::bucket_of(std::uint32_t hash) const {
+  const std::size_t range = std::bit_ceil(buckets_.size());
+  const std::size_t bucket = hash & (range - 1);
+  return bucket < buckets_.size() ? bucket : bucket - range / 2;
+}
+
+void NameIndex::add_bucket() {
+  const std::size_t split = buckets_.size() - std::bit_floor(buckets_.size());
+  buckets_.push_back(no_link);
+  if (buckets_[split] == no_link) return;
+  for (std::uint32_t link = std::exchange(buckets_.edit(split), no_link); link != no_link;) {
+    Link& moved = links_.edit(link);
+    link = std::exchange(moved.next, std::exchange(buckets_.edit(bucket_of(moved.hash)), link));
+  }
 }
 
 std::uint64_t DatasetHead::labels_version(GroupId group) const {

@@ -177,6 +177,14 @@ struct GivenUp {
   bool operator==(const GivenUp&) const = default;
 };
 
+// The group took a newer `labels_version` in a term. Old steps are merged with their neighbours.
+struct LabelsStep {
+  std::uint64_t version = 0;
+  Instant since;  // No instant up to here has labels that this step brought.
+  Instant bound;  // Every answer past this tells of them.
+  Instant clock;  // Of the replicas, in that term.
+};
+
 struct Config {
   Term term;
   Nodes roster;
@@ -204,6 +212,7 @@ struct Config {
   std::vector<Hold> absences_unknown;           // In order. They cover all that were forgotten.
   FeatureLevel level{};                         // U1. Every replica has it. It never falls.
   std::vector<GivenUp> given_up;                // Oldest first. It only grows.
+  std::vector<LabelsStep> labels_steps;         // Oldest first.
 
   bool shares_branch(const Config& other) const {
     return !recovery || !other.recovery || recovery->term == other.recovery->term;
