@@ -90,10 +90,12 @@ class History:
         """That goes to its first group, wherever it is now."""
         if (instant := self.past_of(sensor)) and all(
                 abs(row.stamp - instant) > 2000 for row in sensor.rows):
-            values = {**self.values(sensor), "hz": 58.0}
+            # No record has this value. A row with a near record's values would be left out.
+            values = {**self.values(sensor), "hz": 58.0 - len(sensor.rows) / 1024}
             line = ",".join(map(json.dumps, [instant, *values.values()]))
-            import_text(self.cluster, "file.csv", f"time,open,hz,count\n{line}\n", "--amend",
-                        "live", "--sensor", sensor.names[-1][1])
+            done = import_text(self.cluster, "file.csv", f"time,open,hz,count\n{line}\n", "--amend",
+                               "live", "--sensor", sensor.names[-1][1], "--json")
+            assert json.loads(done.stdout)["already_saved"] == 0
             sensor.rows.append(Row(instant, values, False, True))
 
     def live(self, phases: int) -> None:
