@@ -23,4 +23,4 @@
 **What is left.**
 - A digest of a class is of its groups' records. It has no selection.
 - A change of class that the directory has lost is taken back with the instant of its move, which may be a second from its own.
-- A group lists only a sensor's last arrival. A past picture of an earlier stay, between a record that came out of order across that move and the next record, can show the older of the two.
+- A group lists only a sensor's last arrival. So a past picture of an earlier stay needs the other class too.

@@ -205,6 +205,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A pair saved one PMU's values in another's sensor](a-pair-mixed-two-namesakes.md)
 - [A pair that restarted in one outage sealed past its gaps](a-restarted-pair-sealed-past-its-gaps.md)
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
+- [A past picture of a class showed the older of two records](a-past-picture-of-a-class-was-older.md)
 - [A past window gave no notice of a new late record](console-late-notice.md)
 - [A phasor followed the clock's correction](a-phasor-followed-the-correction.md)
 - [A picture larger than a message](a-picture-larger-than-a-message.md)

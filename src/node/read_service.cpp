@@ -87,6 +87,8 @@ void query_with_arrivals(History& history, GroupId group, PictureQuery query,
       for (const SensorTail& tail : *tails) {
         if (const auto arrival = gateway::arrival_in(group, tail))
           answer->arrivals.push_back(*arrival);
+        else if (tail.move)  // The note of its leaving has replaced that of any arrival.
+          answer->arrivals.push_back({tail.sensor, group, end_of_time});
       }
       done(std::move(answer));
     });

@@ -20,6 +20,34 @@ bool needs_latest(const Query& query) {
          (late != nullptr && late->want == LateQuery::Want::sensors_in_picture);
 }
 
+// The stamp of each sensor's record in the picture, if no other class can have a later one from
+// before its arrival. A record that came out of order may be older than one that stayed behind. A
+// group lists only a sensor's last arrival, so nothing vouches for a record of an earlier stay.
+Result<std::map<SensorId, Instant>> records_known_to_be_latest(const Parts& picture) {
+  std::map<SensorId, std::pair<Instant, const Part*>> found;
+  Records rows;
+  for (const Part& part : picture) {
+    TRY(decode_picture(part.answer, rows));
+    for (std::size_t row = 0; row < rows.size(); ++row) {
+      auto& best = found.try_emplace(rows.sensor[row], rows.stamp[row], &part).first->second;
+      if (rows.stamp[row] > best.first) best = {rows.stamp[row], &part};
+    }
+  }
+  for (const Part& part : picture) {
+    for (const MovedSensor& arrival : part.answer.content.arrivals) {
+      const auto record = found.find(arrival.sensor);
+      if (record == found.end()) continue;
+      const auto [stamp, holder] = record->second;
+      if (stamp <= arrival.after ? holder != &part : stamp > arrival.last) continue;
+      RARE_PATH("read: a member's latest record stayed behind");
+      found.erase(record);
+    }
+  }
+  std::map<SensorId, Instant> latest;
+  for (const auto& [sensor, record] : found) latest.emplace(sensor, record.first);
+  return latest;
+}
+
 }  // namespace
 
 bool goes_by_membership(const Query& query, const ReadTerms& terms) {
@@ -102,26 +130,7 @@ Result<std::vector<SensorId>> Membership::take_own_picture(const Classes& classe
                                                            const Parts* picture, Reach& reach) {
   for (const SensorId sensor : sensors) reach.found[sensor] = {};
   if (picture == nullptr) return sensors;
-  std::map<SensorId, Instant> latest;
-  Records rows;
-  for (const Part& part : *picture) {
-    TRY(decode_picture(part.answer, rows));
-    for (std::size_t row = 0; row < rows.size(); ++row) {
-      Instant& stamp = latest.try_emplace(rows.sensor[row], rows.stamp[row]).first->second;
-      stamp = std::max(stamp, rows.stamp[row]);
-    }
-  }
-  // A record that came out of order may be older than one that stayed behind.
-  for (const Part& part : *picture) {
-    for (const MovedSensor& arrival : part.answer.content.arrivals) {
-      const auto record = latest.find(arrival.sensor);
-      if (record == latest.end() || record->second <= arrival.after ||
-          record->second > arrival.last)
-        continue;
-      RARE_PATH("read: a member's latest record stayed behind");
-      latest.erase(record);
-    }
-  }
+  const std::map<SensorId, Instant> latest = TRY(records_known_to_be_latest(*picture));
   const std::map<SensorId, Instant> exits = last_exits(classes, *picture);
   Known& known = known_[classes.names];
   std::erase_if(sensors, [&](SensorId sensor) {

@@ -217,6 +217,16 @@ TEST(MoveToASlowerClass, ShowsTheLatestRecordThoughAnOlderOneFollowsIt) {
   ASSERT_THAT(rig.stored(1).seq, ElementsAre(1));
   EXPECT_EQ(reader.picture(1, rig.now()), Seqs{2});
   EXPECT_EQ(reader.range(1, latest - 10ms, rig.now()), Seqs{2});
+
+  const Instant first_stay = rig.now();
+  std::uint64_t seq = 2;
+  for (const std::uint32_t group : {0U, 1U}) {
+    rig.run_for(100ms);
+    reader.change_class(sensor, group);
+    rig.run_for(2s);
+    ASSERT_EQ(writer.write({sensor, ++seq}).verdict, Verdict::saved);
+    EXPECT_EQ(reader.picture(1, first_stay), Seqs{2}) << "after its move to group " << group;
+  }
 }
 
 TEST(PairThatStartsTogether, HasItsFirstRecordsInTheNewClass) {
