@@ -10,15 +10,18 @@ from triggering import add, await_firings, pulse
 from usage import group_of, nanos, now, picture, record, rows, save, write
 
 
-def with_a_class_down(cluster: Cluster) -> None:
+def set_lateness(name: str, lateness: str) -> list[str]:
+    return ["dataset", "set", "live", "--class", name, "--lateness", lateness]
+
+
+def with_a_class_down(cluster: Cluster, quick_lateness: str = "50ms") -> None:
     """`a` is quick, and `far` is remote, with a new tag. `moved` was quick, and is remote."""
     for name in "quick", "remote":
-        cluster("dataset", "set", "live", "--class", name, "--lateness", "50ms")
+        cluster(*set_lateness(name, "50ms"))
     write(cluster, record("a", 0), record("moved", 0), args=["--class", "quick"])
     write(cluster, record("far", 0), args=["--class", "remote"])
+    cluster(*set_lateness("quick", quick_lateness))
     cluster("sensors", "moved", "--move-to-class", "remote")
-    # The trigger starts at the stable instant, which must be past the move.
-    eventually(lambda: quick_names(cluster) == ["a"])
     add(cluster, "v > 5", "0s", "0s", "--class", "quick")
     cluster("dataset", "set", "live", "--retention", "1h", "--yes")
     for node in 3, 4:
@@ -40,6 +43,15 @@ def test_a_healthy_class_goes_on_through_changes_to_either(cluster: Cluster) -> 
     assert quick_names(cluster) == ["b"]
     await_firings(cluster, [pulse(cluster, "b")])
     assert len(rows(cluster, "events", start, now(), "--class", "quick", "--where", "v > 5")) == 2
+
+
+def test_a_trigger_fires_though_it_has_yet_to_check_a_move_to_the_class_that_is_down(
+        cluster: Cluster) -> None:
+    # The move's instant cannot be stable, and so checked, until the other class is down.
+    with_a_class_down(cluster, quick_lateness="1h")
+    cluster.spawn(*set_lateness("quick", "50ms"))  # It would wait to tell the other class too.
+    assert quick_names(cluster) == ["a"]
+    await_firings(cluster, [pulse(cluster)])
 
 
 def test_a_change_that_needs_both_is_refused(cluster: Cluster) -> None:

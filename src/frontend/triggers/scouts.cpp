@@ -20,11 +20,12 @@ void Scouts::take_turn(const Dataset& dataset, const Trigger& trigger, Instant p
     due_ = steady_now() + timing::scout_after;
   }
   if (steady_now() < due_) return;
+  // Even a trigger of one class may need another, for a sensor that has moved between the two.
+  const auto all = dataset.all_classes();
+  if (all.size() < 2) return;
   std::vector<std::string> classes = trigger.classes;
   if (classes.empty())
-    std::ranges::transform(dataset.all_classes(), std::back_inserter(classes),
-                           &LatenessClass::name);
-  if (classes.size() < 2) return;
+    std::ranges::transform(all, std::back_inserter(classes), &LatenessClass::name);
   for (const std::string& name : classes) {
     if (stop.stop_requested()) return;
     Trigger of_class = trigger;
