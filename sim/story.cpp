@@ -6,6 +6,7 @@
 
 #include "actors/batch_writer.h"
 #include "cluster.h"
+#include "directory/health.h"
 #include "node/node.h"
 #include "world/describe.h"
 
@@ -285,6 +286,23 @@ class Stage {
     }
     if (what == "members") {
       return [this, names = line.word()] { return show(checker().epoch().view.members) == names; };
+    }
+    if (what == "shows-members") {
+      return [this, names = line.word()] {
+        GroupStatus all;
+        for (const NodeId id : checker().latest().roster) {
+          if (const auto status = cluster_.status(id, the_group)) all[id] = *status;
+        }
+        const ReplicaStatus* best = best_informed(all);
+        return best != nullptr && show(best->view.members) == names;
+      };
+    }
+    if (what == "epochs") {
+      const auto entered = [this, id = node(line)] {
+        return cluster_.status(id, the_group).value().epoch_changes;
+      };
+      return
+          [entered, enough = entered() + line.number(line.word())] { return entered() >= enough; };
     }
     if (what == "new-term") {
       return [this, term = checker().latest().term] { return checker().latest().term > term; };

@@ -684,3 +684,4 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Wrong clocks deleted history](wrong-clocks-deleted-history.md)
 - [Wrong clocks sealed the future](wrong-clocks-sealed-the-future.md)
 - [Zooming out past 1970 broke the console](console-ends-of-time.md)
+- [A view that nobody else had](a-view-that-nobody-else-had.md)

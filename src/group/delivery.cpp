@@ -54,6 +54,7 @@ void Delivery::note_row_changed() {
 void Delivery::enter_term(const Config& config) {
   CHECK(config.term > row_.epoch.term, "a row never returns to an earlier term");
   row_ = {state_.self, {config.term, {0, config.first_members}}, {}, config.bound, row_.clock};
+  view_in_force_ = row_.epoch.view;
   row_.any_two =
       config.settings.majority_frontier && config.roster.size() == 3 && config.next_roster.empty();
   for (const Stream& stream : config.streams) {
@@ -103,6 +104,8 @@ Pace::Advice Delivery::advance() {
   const Duration elapsed = state_.running - std::exchange(counted_to_, state_.running);
   Pace::Advice advice;
   if (row() != nullptr) {
+    if (view_in_force_ < row_.epoch.view && state_.rows.in_force(row_.epoch))
+      view_in_force_ = row_.epoch.view;
     const Epoch latest = *state_.rows.latest_epoch();
     if (latest.term == row_.epoch.term && row_.epoch.view < latest.view &&
         state_.vote.accepted->is_majority(latest.view.members)) {
@@ -200,7 +203,8 @@ std::uint64_t Delivery::delivered(StreamId stream) const {
 }
 
 void Delivery::describe(ReplicaStatus& status) const {
-  status.view = row_.epoch.view;
+  // A replica that is cut off may have adopted a view that nobody else will ever hear of.
+  status.view = view_in_force_;
   status.frontier = frontier_;
   status.epoch_changes = epoch_changes_;
   status.evictions = evictions_;

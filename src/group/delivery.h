@@ -55,6 +55,7 @@ class Delivery {
   Pace pace_;
   Agreement agreement_;
   Row row_;
+  View view_in_force_;  // The last that it knows of in the row's term, or else the first.
   FewByKey<StreamId, std::uint64_t, 2> delivered_;  // Of the streams in `delivered_term_`.
   Term delivered_term_;
   Instant frontier_ = beginning_of_time;

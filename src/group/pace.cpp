@@ -162,18 +162,18 @@ bool Pace::is_penalised(const Runner& runner) const {
   return state_.running < runner.penalty_ends - timing::penalty_to_readmit;
 }
 
-// A row of this very view shows that the learner hears its peers too. It is for the members to say:
-// a learner that is working through a backlog has only old rows of theirs to compare itself with.
+// A row of this very view shows that the learner hears its peers too.
 bool Pace::has_proved_itself(NodeId node, const Row& mine) const {
   const Runner& runner = runners_.at(node);
   const Row* row = row_of(node);
   // One that is further off than the time between batches never has the latest.
   const bool keeps_up = !runner.behind_since || (state_.spans_sites() && runner.kept_pace &&
                                                  behind_for(runner) < state_.allowance());
-  return row != nullptr && row->epoch == mine.epoch && keeps_up &&
-         contains(mine.epoch.view.members, state_.self) && !is_penalised(runner);
+  return row != nullptr && row->epoch == mine.epoch && keeps_up && !is_penalised(runner);
 }
 
+// Only a member chooses, and every majority has one. A learner may be working through a backlog of
+// old rows, or may not hear a sound member, whose place it would then take again and again.
 std::optional<Nodes> Pace::choose_members(const Nodes& replicas, const Row& mine) {
   const Nodes& members = mine.epoch.view.members;
   Nodes chosen;
@@ -195,14 +195,18 @@ std::optional<Nodes> Pace::choose_members(const Nodes& replicas, const Row& mine
     if (!state_.current->is_majority(chosen)) chosen.push_back(node);
   }
   std::ranges::sort(chosen);
-  if (chosen == members || !contains(chosen, state_.self)) return std::nullopt;
+  if (chosen == members || !contains(members, state_.self) || !contains(chosen, state_.self))
+    return std::nullopt;
   return state_.current->is_majority(chosen) ? std::optional(chosen) : std::nullopt;
 }
 
 // A replica that is always a little further off would otherwise be let in as soon as one penalty
 // had worn off, and be evicted for the next: a hundred views a second.
 void Pace::on_evicted(NodeId node) {
+  if (!state_.current) return;
   Runner& runner = runners_[node];
+  // A stall that only another replica sees counts each time, or this one would readmit for ever.
+  if (behind_for(runner) < evict_after()) runner.steady_since = -1h;
   note_stall(runner);
   if (is_penalised(runner)) runner.penalty_ends = state_.running + timing::penalty_max;
 }
