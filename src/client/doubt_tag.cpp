@@ -6,17 +6,9 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
-#include "directory/names.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
-namespace {
-
-constexpr std::string_view open_start = "..";
-constexpr std::size_t spans_max =
-    directory::text_size_max / (2 * sizeof "2027-01-04T14:02:07.000350000Z");
-
-}  // namespace
 
 std::vector<DoubtedSpan> doubted_spans(const std::vector<Tag>& tags) {
   const auto tag = std::ranges::find(tags, doubt_tag, &Tag::key);
@@ -44,24 +36,14 @@ bool doubts_all_of(const std::vector<Tag>& tags, DoubtedSpan span) {
 void add_doubt(std::vector<Tag>& tags, DoubtedSpan span) {
   std::vector<DoubtedSpan> all = doubted_spans(tags);
   all.push_back(span);
-  std::ranges::sort(all);
-  std::vector<DoubtedSpan> joined;
-  for (std::size_t place = 0; place < all.size(); ++place) {
-    const bool lacks_room = joined.size() + all.size() - place > spans_max;
-    if (!joined.empty() && (lacks_room || all[place].from <= joined.back().to)) {
-      joined.back().to = std::max(joined.back().to, all[place].to);
-    } else {
-      joined.push_back(all[place]);
-    }
-  }
   std::string text;
-  for (const auto& [from, to] : joined) {
+  for (const auto& [from, to] : all) {
     text += fmt::format("{}{}/{}", text.empty() ? "" : ",",
                         from == beginning_of_time ? std::string(open_start) : format_instant(from),
                         format_instant(to));
   }
   std::erase_if(tags, [](const Tag& tag) { return tag.key == doubt_tag; });
-  tags.push_back({std::string(doubt_tag), std::move(text)});
+  tags.push_back({std::string(doubt_tag), join_intervals(text)});
 }
 
 }  // namespace freezeframe

@@ -2,12 +2,9 @@
 // new of the directory, and every reader learns of a change with its next answer.
 #pragma once
 
-#include "freezeframe/catalog.h"
+#include "directory/doubt_intervals.h"
 
 namespace freezeframe {
-
-// Its value is ISO 8601 intervals with commas between: "FROM/TO", or "../TO" for all up to then.
-constexpr std::string_view doubt_tag = "in_doubt";
 
 // Both ends are in it. It is stored, so new fields go at the end.
 struct DoubtedSpan {

@@ -31,8 +31,7 @@ void tell_of_doubts(Admin& admin, const std::string& dataset, std::vector<ClockD
 void keep_doubts(const Dataset& dataset, std::vector<SensorSpec>& specs) {
   for (SensorSpec& spec : specs) {
     const Sensor* sensor = spec.tags.empty() ? nullptr : dataset.find(spec.name);
-    if (sensor == nullptr) continue;
-    for (const DoubtedSpan& span : doubted_spans(sensor->tags)) add_doubt(spec.tags, span);
+    if (sensor != nullptr) freezeframe::keep_doubts(spec.tags, sensor->tags);
   }
 }
 

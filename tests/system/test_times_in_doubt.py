@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 from clocks import Clock
-from gateways import listing, sensors
+from gateways import listing, number_of, sensors
 from harness import Cluster, eventually
 from nodes import paused
 from pmu import RATE as PMU_RATE
@@ -112,18 +112,32 @@ def test_frames_that_waited_through_a_reboot_are_in_doubt(
     """Without a sensor they wait in other files than the spool's."""
     trio("dataset", "set", "live", "--lateness", "250ms")
     text = 'slot = "site"\n' + listing(counting)
+
+    def run_and_leave_nothing() -> bool:
+        """What it left in the spool would show, by a confirmed clock, when this boot began."""
+        gateway = Gateway(trio, text)
+        gateway.stop()
+        return not gateway.spool_files()
+
     if has_sensor:
-        Gateway(trio, text).stop()
+        eventually(run_and_leave_nothing)
+    counting.wait_for_links(0)
+    first = len(counting.sent)
     with paused(trio):
-        began = time.time_ns()
         unconfirmed = start_in_an_outage(trio, counting, text)
         count = len(counting.sent)
         eventually(lambda: len(counting.sent) > count + 2 * PMU_RATE)
         unconfirmed.stop()
-        ended = time.time_ns()
+    # By their numbers, since a device that is behind gives the next run frames of these times too.
+    counting.wait_for_links(0)
+    sent = set(counting.sent[first:])
     boot_again(trio, monkeypatch)
     Gateway(trio, text)
     eventually(lambda: all("in_doubt" in each["tags"] for each in sensors(trio).values()))
-    waited = eventually(lambda: [each for each in [*final_records(trio), *late_log(trio)]
-                                 if began < nanos(each["stamp"]) < ended])
-    eventually(lambda: not unmarked(trio, waited))
+
+    def are_stored_and_marked() -> bool:
+        waited = [each for each in [*final_records(trio), *late_log(trio)]
+                  if number_of(each) in sent]
+        return len(waited) >= 2 * PMU_RATE and not unmarked(trio, waited)
+
+    eventually(are_stored_and_marked)
