@@ -62,4 +62,20 @@ moment. Only the next configuration tells them apart, and waiting for it would m
 
 **Cost.** A stop or a reload takes a round trip more, or 2 s if a connected device does not answer. A device that is down at a stop has its last 10 s in doubt, even if it comes back unchanged.
 
-**Left.** A killed gateway that never runs again with its spool judges nothing. `test_a_change_just_before_a_kill_is_marked_by_a_gateway_with_a_new_spool` shows that.
+## A killed gateway's last values needed its spool
+
+**How it showed.** A device changed its scale, the gateway was killed before it next asked, and a gateway with a new spool took over. The wrong values had no mark, since only the old spool knew the old configuration.
+
+**Fix.** The sensor's tag `cfg_digest` names the configuration, and how long values may go unchecked. A gateway that finds another marks that long before the sensor's last record, in the same registration that replaces the tag. So a kill at any point leaves the judgement to the next.
+
+| Not taken | Why |
+|---|---|
+| The time of each answer in the tag | A change of the catalogue for each device every 10 s, each kept for ever |
+| Marking at each kill | A mark is for good, and nearly every device is as it was. |
+| Trusting a spool that knows the old configuration | Another gateway may have read by it since. |
+
+**Tests.** `test_a_change_just_before_a_kill_is_marked_by_a_gateway_with_a_new_spool` and the two after it, `ConfigTag.*`.
+
+**Cost.** One change of a sensor's tags for each change of its configuration. A change while no gateway ran puts a minute of sound values in doubt.
+
+**Left.** If no gateway ever hears the device again, nothing judges its last values.

@@ -1,6 +1,5 @@
 #include "devices/admission.h"
 
-#include "client/doubt_tag.h"
 #include "devices/timing.h"
 #include "directory/registration.h"
 #include "runtime/monitoring/log.h"
@@ -43,7 +42,8 @@ Admission::Admission(const GatewaySettings& settings, std::set<std::string> name
       gateway_(gateway),
       delays_(delays),
       doubts_(doubts),
-      comparison_(std::move(cluster_file), settings.dataset, feed) {}
+      comparison_(cluster_file, settings.dataset, feed),
+      config_tags_(std::move(cluster_file), settings, names_, feed, admin) {}
 
 Duration Admission::lateness() const {
   const CatalogPtr catalog = admin_.cached();
@@ -64,8 +64,9 @@ void Admission::step() {
   reconcile();
   let_seals_pass();
   tell_of_updates();
-  tell_at_ =
-      doubts_.any() || !updates_.empty() ? steady_now() + timing::tell_of_doubts_every : never;
+  config_tags_.step();
+  const bool has_more = doubts_.any() || !updates_.empty() || config_tags_.is_behind();
+  tell_at_ = has_more ? steady_now() + timing::tell_of_doubts_every : never;
 }
 
 // One that has since been renamed, retired or heard elsewhere is left as it is.
@@ -83,7 +84,7 @@ void Admission::tell_of_updates() {
       continue;
     SensorSpec& spec = specs.emplace_back(update.spec);
     spec.timing.rising = sensor->timing.rising;
-    for (const DoubtedSpan& span : doubted_spans(sensor->tags)) add_doubt(spec.tags, span);
+    keep_judgements(spec.tags, *sensor);
   }
   const auto told = specs.empty() ? std::vector<SensorId>()
                                   : admin_.register_sensors(dataset->name, specs, 0, dataset);

@@ -4,6 +4,7 @@
 
 #include "admin/admin.h"
 #include "devices/comparison.h"
+#include "devices/config_tags.h"
 #include "devices/doubted_values.h"
 #include "devices/feed.h"
 #include "devices/lateness_fit.h"
@@ -85,6 +86,7 @@ class Admission {
   SensorDelays& delays_;
   DoubtedValues& doubts_;
   Comparison comparison_;
+  ConfigTags config_tags_;
   LatenessFit fit_{settings_, feed_, admin_};
   std::map<RoutePtr, std::set<SensorId>>
       others_;                   // Sensors that a comparison showed not to be its.

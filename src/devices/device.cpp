@@ -113,11 +113,41 @@ void Device::doubt_config2(Instant until) {
   }
 }
 
+// A later gateway may get only the CFG-2, so that is the one to name if it gives the same values.
+void Device::note_marks(Instant arrival) {
+  if (const c37::ConfigPtr& former = scales.config(); former && configs.read_by.empty()) {
+    for (std::size_t place = 0; place < former->pmus.size(); ++place)
+      configs.resumed.insert(ConfigMark::of(*former, place));
+  }
+  configs.first_read_at = std::min(configs.first_read_at, arrival);
+  configs.present.clear();
+  const c37::ConfigPtr second = link.retold_config();
+  const bool is_retold = second && retells(*second, *config);
+  for (std::size_t place = 0; place < config->pmus.size(); ++place) {
+    ConfigMark& mark = configs.present.emplace_back(ConfigMark::of(*config, place));
+    configs.read_by.insert(mark);
+    if (!is_retold || !give_same_values(config->pmus[place], second->pmus[place])) continue;
+    mark = ConfigMark::of(*second, place);
+    configs.read_by.insert(mark);
+  }
+}
+
+std::chrono::seconds Device::unchecked_max() {
+  using std::chrono::ceil;
+  using std::chrono::seconds;
+  const Duration period = settings.address ? settings.asks_every : timing::config_period;
+  unchecked_max_ = std::max({unchecked_max_, timing::unchecked_min, ceil<seconds>(3 * period)});
+  if (const auto span = scales.unconfirmed(); span && span->to - span->from > unchecked_max_ / 2)
+    unchecked_max_ = 8 * ceil<seconds>(span->to - span->from);
+  return unchecked_max_;
+}
+
 // A PMU that is described as before keeps its route, so it never waits for another's new sensor.
 void Device::find_routes() {
   std::vector<RoutePtr> routes;
   for (std::size_t place = 0; place < config->pmus.size(); ++place) {
     PmuFacts facts = describe(place);
+    facts.config_tag = ConfigTag{configs.present[place], unchecked_max()}.text();
     const auto kept = std::ranges::find_if(
         routes_, [&](const RoutePtr& route) { return is_same(route->pmu.spec, facts.spec); });
     routes.push_back(kept != routes_.end() ? *kept : router_.add_route(std::move(facts), losses));
@@ -142,6 +172,7 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
   if (!std::exchange(routed_, true)) {
     doubt_config2(router_.retimed(read_arrival));
     doubt_former_config(frame);
+    note_marks(read_arrival);
     find_routes();
   }
   const c37::FrameTime when = time_of(frame, config->time_base);
@@ -252,6 +283,7 @@ void Device::change_settings(DeviceSettings changed) {
 
 void Device::unlist() {
   listed = false;
+  configs = {};
   link.close();
   missing.restart();
   leave_routes();

@@ -1,6 +1,7 @@
 // Turns one device's frames into records on its PMUs' routes, and keeps count of them.
 #pragma once
 
+#include "devices/config_mark.h"
 #include "devices/heard.h"
 #include "devices/link.h"
 #include "devices/misread_span.h"
@@ -11,6 +12,13 @@ namespace freezeframe::devices {
 
 class Device : public Heard, public c37::StreamDecoder::Listener {
  public:
+  struct Configs {
+    std::vector<ConfigMark> present;  // One for each route.
+    std::set<ConfigMark> read_by;     // Since it was last listed, in either kind of frame.
+    std::set<ConfigMark> resumed;     // The last before that, if it is known.
+    Instant first_read_at = end_of_time;
+  };
+
   Device(DeviceSettings given, LinkHost& host, Router& router, Duration measuring_time);
 
   void on_config(const c37::ConfigPtr& config) override;
@@ -47,6 +55,9 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   // the next run is left to judge those of a device that sends unasked, and of an earlier run.
   void part(bool for_good);
 
+  // For its `ConfigTag`. It grows well before values have gone unchecked for so long.
+  std::chrono::seconds unchecked_max();
+
   // What that PMU would be under other settings.
   PmuFacts facts_with(DeviceSettings other, std::size_t place) {
     std::swap(settings, other);
@@ -61,6 +72,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   Link link;
   c37::ConfigPtr config;
   ScaleWatch scales;
+  Configs configs;
   RouteLosses losses;
   std::uint64_t frames = 0;
   Instant last_arrival;
@@ -79,6 +91,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   void doubt_config2(Instant until);
   void doubt_former_config(const c37::Frame& frame);
   void doubt_unconfirmed(const std::vector<std::size_t>& places, std::string_view why);
+  void note_marks(Instant arrival);
   void find_routes();
   void leave_routes();
 
@@ -88,6 +101,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   std::uint64_t judgements_at_parting_ = 0;
   bool routed_ = false;           // Its routes are those of `config`.
   c37::ConfigPtr routed_config_;  // The last that they were of.
+  std::chrono::seconds unchecked_max_{};
   Duration measuring_time_;
   Duration least_delay_ = Duration::max();  // Since the last `take_pace`.
   Duration usual_delay_{};                  // Before that.

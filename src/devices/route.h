@@ -18,6 +18,7 @@ struct PmuFacts {
   std::int16_t data_rate = 0;
   // As its CFG-2 has it, if it is read by a CFG-3 that gives the same values. The names may differ.
   std::optional<SensorSpec> by_config2;
+  std::string config_tag;  // For a sensor that is new.
 };
 
 // A record, less its values.

@@ -75,6 +75,13 @@ bool is_named_after(std::string_view sensor, const std::string& name) {
 
 }  // namespace
 
+void keep_judgements(std::vector<Tag>& tags, const Sensor& sensor) {
+  keep_doubts(tags, sensor.tags);
+  std::erase_if(tags, [](const Tag& tag) { return tag.key == config_tag; });
+  if (const std::string_view value = tag_in(sensor.tags, config_tag); !value.empty())
+    tags.push_back({std::string(config_tag), std::string(value)});
+}
+
 std::string numeric_host_of(const std::vector<Tag>& tags) {
   const auto [label, sender] = split_label(origin_of(tags));
   const Result<DeviceSettings> device = parse_device(label);
@@ -380,8 +387,9 @@ SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, b
   note_sharers(choice);
   note_turn(pmu, current, choice);
   if (choice.known != nullptr) {
-    for (const DoubtedSpan& span : doubted_spans(choice.known->tags))
-      add_doubt(choice.spec.tags, span);
+    keep_judgements(choice.spec.tags, *choice.known);
+  } else if (!pmu.config_tag.empty() && tag_in(choice.spec.tags, config_tag).empty()) {
+    choice.spec.tags.push_back({std::string(config_tag), pmu.config_tag});
   }
   note_kin(pmu, choice);
   if (const std::string rival = rival_of(pmu, choice, current); !rival.empty()) {

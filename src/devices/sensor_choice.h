@@ -13,6 +13,9 @@
 
 namespace freezeframe::devices {
 
+// Gives `tags` what the sensor has of those that say how far its values can be trusted.
+void keep_judgements(std::vector<Tag>& tags, const Sensor& sensor);
+
 // The IP address of the sensor's device. Empty if there is none, or it goes by a name.
 std::string numeric_host_of(const std::vector<Tag>& tags);
 

@@ -45,6 +45,11 @@ constexpr Duration free_sample_error_max = 700ms;
 // A gateway that has stored nothing of a sensor for this long, and two periods, does not hear it.
 constexpr Duration compared_span = 1s;
 
+// --- device.cpp
+
+// The least that a sensor's tag allows for values that no configuration has followed.
+constexpr std::chrono::seconds unchecked_min = 1min;
+
 // --- device_gateway.cpp
 
 constexpr Duration measuring_time = 1s;
@@ -177,6 +182,7 @@ constexpr Duration slow_device_from = 200ms;
 constexpr Duration lower_lateness_after = 3s;
 constexpr Duration unheard_device_awaited = 1min;
 constexpr Duration review_lateness_every = 10s;
+static_assert(2 * review_lateness_every < unchecked_min / 2, "the same review renews that tag");
 
 // --- route.cpp
 

@@ -6,7 +6,6 @@ from typing import Any
 import pytest
 from gateways import sensors, wait_for_frames
 from harness import Cluster, eventually, private_host
-from known_bugs import known_bug
 from pmu import Device
 from scripted_pmu import PERIOD_NS, Pmu, Scripted, config, data, magnitude, sending_unasked
 from site_gateway import Gateway, final_records
@@ -175,7 +174,6 @@ def test_a_new_standby_marks_what_its_partner_may_yet_misread(trio: Cluster) -> 
     assert unmarked_values(trio, "V1.mag") <= {KILOVOLTS_132}
 
 
-@known_bug("a killed gateway's last values stay unmarked unless it runs again", "unmarked_values")
 def test_a_change_just_before_a_kill_is_marked_by_a_gateway_with_a_new_spool(trio: Cluster) -> None:
     with Silent() as device:
         gateway = Gateway(trio, 'slot = "site"\n' + entry(device, "1h"), "first")
@@ -184,6 +182,35 @@ def test_a_change_just_before_a_kill_is_marked_by_a_gateway_with_a_new_spool(tri
         gateway.kill()
         Gateway(trio, 'slot = "site"\n' + entry(device, "1h"), "second").stop()
     assert unmarked_values(trio) <= {VOLTS}
+
+
+def test_a_gateway_with_a_new_spool_doubts_nothing_of_a_device_that_is_as_it_was(
+        trio: Cluster) -> None:
+    with Silent() as device:
+        gateway = Gateway(trio, 'slot = "site"\n' + entry(device, "1s"), "first")
+        digest = eventually(lambda: sensors(trio))["North"]["tags"]["cfg_digest"]
+        device.scale = 4
+        doubted(trio)
+        eventually(lambda: sensors(trio)["North"]["tags"]["cfg_digest"] != digest)
+        gateway.stop()
+        before = sensors(trio)["North"]["tags"]
+        Gateway(trio, 'slot = "site"\n' + entry(device, "1s"), "second").kill()
+        Gateway(trio, 'slot = "site"\n' + entry(device, "1s"), "third").stop()
+    assert sensors(trio)["North"]["tags"] == before
+
+
+def test_it_marks_the_last_values_of_a_sensor_that_the_device_has_left(trio: Cluster) -> None:
+    with Silent() as device:
+        gateway = Gateway(trio, 'slot = "site"\n' + entry(device, "1h"), "first")
+        device.scale = 4
+        eventually(lambda: VOLTS // 2 in map(magnitude, final_records(trio, "--with-late")))
+        gateway.kill()
+        device.describe = lambda: config(Pmu("South", volts_per_bit=4))
+        Gateway(trio, 'slot = "site"\n' + entry(device, "1h"), "second", wait=False)
+        doubted(trio)
+    assert unmarked_values(trio) == set()
+    assert "cfg_digest" not in sensors(trio)["North"]["tags"]
+    assert "in_doubt" not in sensors(trio)["South"]["tags"]
 
 
 def test_a_device_that_hangs_up_when_asked_is_asked_ever_less_often(trio: Cluster) -> None:
