@@ -32,7 +32,7 @@ Each figure is of one run on a busy machine. The price is in the third row: with
 
 **What is left.** A frame that has waited for its sensor is never shed, since it may be on disk. Over an eighth of the buffer of those, for a group whose share is full, can still fill the buffer.
 
-A gateway that restarts follows each moved sensor from its first group. If that group is stuck, the sensor's frames wait in its share and are shed with it, and the seal of the sensor's present group waits too. Release 0.8.0 stalls in the same way. The note of arrival that avoids this between classes (`short_cut.h`) is not written within a class. In one such run, with 400,000 records a second on three full cores, the gateway grew to 2.2 GB once the groups were back, and had not caught up 35 s later. That was not traced.
+A restart beside a stuck group had [a bug of its own](bugs/a-restart-beside-a-stuck-group.md).
 
 A clean stop lets any group take all that is left of the spool, since those records would otherwise be lost for certain. The next run's healthy groups then have only memory.
 

@@ -568,14 +568,12 @@ void GroupWriter::load(std::uint32_t index, const SensorTail* tail) {
 
 // ---- Moves ----
 
-// A class waits for no other on account of a sensor that it only had before.
+// A group waits for no other on account of a sensor that it only had before.
 bool GroupWriter::may_be_in(std::uint32_t index, GroupId group) const {
   const SensorState& sensor = group_.sensors[index];
   const std::vector<GroupId> groups = context_.groups_of(sensor.id);
   auto here = std::ranges::find(groups, group_.id);
-  if (here == groups.end() ||
-      context_.dataset->class_of(group) == context_.dataset->class_of(group_.id))
-    return std::ranges::count(groups, group) > 0;
+  if (here == groups.end()) return std::ranges::count(groups, group) > 0;
   const auto again = std::find(here + 1, groups.end(), group_.id);
   if (again != groups.end() && std::ranges::count(sensor.stays, group_.id, &Stay::group) > 0)
     here = again;

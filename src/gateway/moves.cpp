@@ -26,6 +26,10 @@ constexpr Duration seals_apart_max = 250ms;
 // Acks that take longer are those of a backlog, and not of a long link or a slow disk.
 constexpr Duration ack_time_max = 2s;
 
+// If a sensor's former groups answer at all. Past this it is sought in its later ones too, since
+// what the spool has for those goes to wait in memory, wherever the sensor is thought to be.
+constexpr Duration followed_within = 50ms;
+
 namespace {
 
 bool is_held_up(const Writer& writer, Duration patience, Uptime now) {
@@ -246,8 +250,9 @@ bool Core::lift_guards() {
       continue;
     }
     guarded = true;
-    if (!is_old) continue;
-    writer.holds().take({HoldReason::guard, guard->at, never});
+    if (is_old) writer.holds().take({HoldReason::guard, guard->at, never});
+    if (!is_old && context_.now.steady < guard->deadline - context_.grace() + followed_within)
+      continue;
     for (const auto& each : writers_) {
       if (may_come(each)) short_cut_.seek(each.second, writer);
     }

@@ -12,10 +12,7 @@ constexpr std::size_t sought_at_once = 2048;
 
 void ShortCut::seek(const GroupWriter& from, const GroupWriter& to) {
   const Nodes replicas = to.stream().replicas();
-  if (!to.stream().is_open() || replicas.empty() || from.stream().standing_by() ||
-      context_.dataset->class_of(from.group()) == context_.dataset->class_of(to.group())) {
-    return;
-  }
+  if (!to.stream().is_open() || replicas.empty() || from.stream().standing_by()) return;
   const auto [entry, is_new] = searches_.try_emplace({from.group(), to.group()});
   Search& search = entry->second;
   if (is_new) search.request = context_.random() << 32;

@@ -1,6 +1,6 @@
-// A writer follows a sensor from its first group. If that is of another class, and is down, the
-// sensor's present class must not wait for it. So the group that the sensor came to has a note of
-// its arrival, with all that the note of its move says, and the writer can start from there.
+// A writer follows a sensor from its first group. If a group on the way is down, the sensor's
+// present group must not wait for it. So the group that the sensor came to has a note of its
+// arrival, with all that the note of its move says, and the writer can start from there.
 #pragma once
 
 #include <map>

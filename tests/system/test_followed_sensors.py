@@ -1,8 +1,7 @@
 """A script takes a moved sensor on while a group that it has passed through is out."""
 
 import pytest
-from harness import eventually
-from nodes import paused, status
+from nodes import paused
 from usage import MakeCluster, Script, now, place, record, rows, save
 
 IDLE_AFTER_S = 1
@@ -26,6 +25,6 @@ def test_its_records_are_saved_by_a_script_that_is_idle_in_its_group(
     rows(cluster, "at", now(rests_s))
     with paused(cluster, 3, 4, 5):
         script.send(record("moved", time=now()))
-        eventually(lambda: status(cluster)["groups"][0]["lag_ms"] > 1000 * (IDLE_AFTER_S + 2))
-    assert script.answer()["status"] == "saved"
+        rows(cluster, "at", now(IDLE_AFTER_S + 2), "--sensors", "other")
+        assert script.answer()["status"] == "saved"
     rows(cluster, "at", save(cluster, "later"))

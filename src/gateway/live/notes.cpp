@@ -53,12 +53,7 @@ SensorNote note_of(const Context& context, Sensors& sensors, std::uint32_t index
 }
 
 bool has_arrival_to_note(const Context& context, const SensorState& sensor) {
-  const Dataset& dataset = *context.dataset;
-  if (!sensor.carried || dataset.classes.empty()) return false;
-  const Sensor& listed = *dataset.find(sensor.id);
-  return std::ranges::any_of(listed.former_groups, [&](GroupId former) {
-    return dataset.class_of(former) != dataset.class_of(listed.group);
-  });
+  return sensor.carried && !context.dataset->archive;
 }
 
 std::optional<SensorTail> last_move_in(const Context& context, GroupId group,

@@ -11,7 +11,7 @@ namespace freezeframe::gateway {
 SensorNote note_of(const Context& context, Sensors& sensors, std::uint32_t index,
                    std::optional<SensorNote::Move> move);
 
-// A sensor that has been in another class has its arrival in each of its notes. See `ShortCut`.
+// A sensor that has moved has its arrival in each of its notes. See `ShortCut`.
 bool has_arrival_to_note(const Context& context, const SensorState& sensor);
 
 // The latest move, into this group or out of it, of which its tail has all that a writer needs. It
@@ -32,7 +32,7 @@ void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail)
 // The greatest stamp that the sensor had when it made the note's move.
 Instant last_stamp_before(const SensorNote::Move& move, const std::optional<Bytes>& clock);
 
-// The move by which a sensor that has changed class came to the group that has this note of it.
+// The move by which a sensor came to the group that has this note of it.
 std::optional<MovedSensor> arrival_in(GroupId group, const SensorTail& tail);
 
 // For a restore, which gives groups new ids. `clock` is that of a SensorNote.

@@ -7,7 +7,8 @@ namespace freezeframe::gateway {
 namespace {
 
 // The sensor has gone from group 0 by way of group 1 to group 2, where another writer seals on.
-class FollowedSensor : public testing::TestWithParam<std::tuple<const char*, std::uint32_t>> {
+// The last parameter says whether the note of its arrival can be read during the outage.
+class FollowedSensor : public testing::TestWithParam<std::tuple<const char*, std::uint32_t, bool>> {
  protected:
   FollowedSensor() {
     rig.add_gateway({rig.add_sensor(2)}, {.slot = "south"});
@@ -21,12 +22,20 @@ class FollowedSensor : public testing::TestWithParam<std::tuple<const char*, std
     rig.run_until([&] { return former.core().finished(); });
     former.kill();
     rig.pause_group(std::get<1>(GetParam()), true);
+    rig.loses = [this](const KeyMessage& message) {
+      const auto* tails = std::get_if<Tails>(&message);
+      return !std::get<bool>(GetParam()) && rig.node(3 * std::get<1>(GetParam())).paused &&
+             tails != nullptr && std::ranges::any_of(tails->tails, [&](const SensorTail& tail) {
+               return tail.sensor == relay && !(tail.move && tail.move->group == GroupId{1});
+             });
+    };
   }
 
   void expect_a_record_to_outlast_the_outage(Station& writer) {
     rig.run_for(20ms);
     const std::uint64_t ticket = writer.send({relay, 2, rig.now()});
     rig.run_for(1500ms);
+    EXPECT_EQ(writer.answers.contains(ticket), std::get<bool>(GetParam()));
     rig.pause_group(std::get<1>(GetParam()), false);
     EXPECT_EQ(name_of(writer.answer(ticket).verdict), "saved");
     rig.run_for(200ms);
@@ -49,8 +58,18 @@ TEST_P(FollowedSensor, AndByOneThatTakesItOnThen) {
   expect_a_record_to_outlast_the_outage(writer);
 }
 
+TEST_P(FollowedSensor, AndByOneThatHasFallenIdleInItsGroup) {
+  const SensorId other = rig.add_sensor(2);
+  Station& writer = rig.add_gateway({other}, options);
+  writer.write({other, 1});
+  rig.run_for(2s);
+  ASSERT_TRUE(writer.core().adopt({&relay, 1}, writer.seat.now()));
+  expect_a_record_to_outlast_the_outage(writer);
+}
+
 INSTANTIATE_TEST_SUITE_P(Of, FollowedSensor,
-                         testing::Combine(testing::Values("", "north"), testing::Values(0, 1)));
+                         testing::Combine(testing::Values("", "north"), testing::Values(0, 1),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace freezeframe::gateway

@@ -1,4 +1,4 @@
-// A class that is down holds up no other through a sensor that has been in both.
+// A group that is down holds up no other through a sensor that has been in both.
 #include <gtest/gtest.h>
 
 #include "unit/gateway/rig.h"
@@ -6,14 +6,19 @@
 namespace freezeframe::gateway {
 namespace {
 
-// Group 1 is of the slow class. The parameter is the groups that the sensors have been in.
-class FormerClass : public testing::TestWithParam<std::vector<std::uint32_t>> {
+using Groups = std::vector<std::uint32_t>;
+
+// The parameters are the groups that the sensors have been in, and whether group 1 is of a slow
+// class.
+class FormerClass : public testing::TestWithParam<std::tuple<Groups, bool>> {
  protected:
+  static const Groups& path() { return std::get<Groups>(GetParam()); }
+
   void SetUp() override {
-    for (int each = 0; each < 600; ++each) sensors.push_back(rig.add_sensor(GetParam().front()));
+    for (int each = 0; each < 600; ++each) sensors.push_back(rig.add_sensor(path().front()));
     Station& first = rig.add_gateway(sensors);
     ASSERT_EQ(first.write(oldest()).verdict, Verdict::saved);
-    for (const std::uint32_t group : std::span(GetParam()).subspan(1)) {
+    for (const std::uint32_t group : std::span(path()).subspan(1)) {
       for (const SensorId sensor : sensors) rig.move_sensor(sensor, group);
       rig.run_for(500ms);
     }
@@ -24,7 +29,9 @@ class FormerClass : public testing::TestWithParam<std::vector<std::uint32_t>> {
 
   Reading oldest() const { return {.sensor = sensors.back(), .seq = 1, .session = 5}; }
 
-  Rig rig{{.groups = 2, .lateness = 20ms, .slow = 100ms}};
+  Rig rig{{.groups = 2,
+           .lateness = 20ms,
+           .slow = std::get<bool>(GetParam()) ? std::optional<Duration>(100ms) : std::nullopt}};
   std::vector<SensorId> sensors;
 };
 
@@ -34,7 +41,7 @@ TEST_P(FormerClass, ANewWriterHoldsNoOtherClassAndLosesNothing) {
       next.send({.sensor = sensors.back(), .seq = 2, .time = rig.now(), .session = 5});
   rig.run_for(1s);
   EXPECT_GT(rig.frontier(0), rig.now() - 200ms);
-  EXPECT_EQ(next.answers.contains(timed), GetParam().back() == 0);
+  EXPECT_EQ(next.answers.contains(timed), path().back() == 0);
   const std::uint64_t retry = next.send(oldest());
   rig.run_for(500ms);
   EXPECT_GT(rig.frontier(0), rig.now() - 200ms);
@@ -44,10 +51,11 @@ TEST_P(FormerClass, ANewWriterHoldsNoOtherClassAndLosesNothing) {
   EXPECT_TRUE(next.answer(retry).repeat);
 }
 
-using Groups = std::vector<std::uint32_t>;
 INSTANTIATE_TEST_SUITE_P(Moves, FormerClass,
-                         testing::Values(Groups{1, 0}, Groups{0, 1}, Groups{0, 1, 0},
-                                         Groups{1, 0, 1}, Groups{0, 1, 0, 1}));
+                         testing::Combine(testing::Values(Groups{1, 0}, Groups{0, 1},
+                                                          Groups{0, 1, 0}, Groups{1, 0, 1},
+                                                          Groups{0, 1, 0, 1}),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace freezeframe::gateway

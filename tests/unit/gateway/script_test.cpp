@@ -65,8 +65,7 @@ TEST_P(IdleScriptsMovedSensor, LosesNoRecordToAnOutageOfItsOldGroup) {
   rig.pause_group(0, true);
   const std::uint64_t ticket = script.send({relay, 3, rig.now()});
   run(800);
-  const bool is_of_another_class = GetParam().has_value();
-  EXPECT_EQ(rig.now() - rig.frontier(1) < 300ms, is_of_another_class);
+  EXPECT_LT(rig.now() - rig.frontier(1), 300ms);
   rig.pause_group(0, false);
   EXPECT_EQ(script.answer(ticket).verdict, Verdict::saved);
 }

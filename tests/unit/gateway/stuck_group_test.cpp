@@ -12,14 +12,19 @@ constexpr std::size_t buffer_bytes = 256 << 10;
 
 class StuckGroup : public testing::Test {
  protected:
-  Station& start(bool hears_devices, bool standby = false) {
+  static GatewayOptions options_for(bool hears_devices, bool standby = false) {
     GatewayOptions options{.slot = "north",
                            .standby = standby,
                            .buffer_bytes = buffer_bytes,
                            .spool_bytes = spool_bytes};
     if (hears_devices) options.session_of = [](auto&&...) { return 1U; };
+    return options;
+  }
+
+  Station& start(bool hears_devices, bool standby = false) {
     rig.spool = &disks.emplace_back();
-    return *gateways.emplace_back(&rig.add_gateway({healthy, stuck}, options));
+    return *gateways.emplace_back(
+        &rig.add_gateway({healthy, stuck}, options_for(hears_devices, standby)));
   }
 
   void send_for(int rounds) {
@@ -105,6 +110,36 @@ TEST_F(StuckGroup, ShedsNoFrameThatItsSourceHasKept) {
   rig.pause_group(1, false);
   EXPECT_EQ(name_of(gateway.answer(kept.ticket).verdict), "saved");
 }
+
+// Each sensor began in the other's group.
+class StuckFormerGroup : public StuckGroup, public testing::WithParamInterface<bool> {};
+
+TEST_P(StuckFormerGroup, TakesNothingFromAnotherThroughARestart) {
+  Station& first = start(true);
+  std::swap(healthy, stuck);
+  rig.move_sensor(healthy, 0);
+  rig.move_sensor(stuck, 1);
+  rig.run_for(200ms);
+  rig.pause_group(1, true);
+  const bool has_leftovers = GetParam();
+  rig.pause_group(0, has_leftovers);
+  send_for(300);
+  first.stop();
+  rig.pause_group(0, false);
+  gateways = {&rig.add_gateway({healthy, stuck}, options_for(true), false)};
+  send_for(200);
+  EXPECT_GT(rig.verdict_in_group({healthy, 1, 400}), std::nullopt);
+  send_for(6000);
+  EXPECT_GT(rig.frontier(0), rig.now() - 20ms);
+  rig.run_for(50ms);
+  for (std::uint64_t seq = 1; seq <= times.size(); seq += 97)
+    EXPECT_GT(rig.verdict_in_group({healthy, 1, seq}), std::nullopt) << seq;
+  for (const auto& [key, verdicts] : gateways.front()->by_key)
+    EXPECT_TRUE(key.sensor == stuck || verdicts.front().first == Verdict::saved) << key.seq;
+  EXPECT_GT(gateways.front()->core().status().shed, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Leftovers, StuckFormerGroup, testing::Bool());
 
 TEST_F(StuckGroup, PushesBackAWriterThatCanWait) {
   Station& gateway = start(false);
