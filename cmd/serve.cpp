@@ -1,6 +1,11 @@
-#include <iostream>
+#include <unistd.h>
 
+#include <iostream>
+#include <thread>
+
+#include "bench/run/schedule.h"
 #include "command.h"
+#include "runtime/monitoring/log.h"
 #include "web/routes.h"
 #include "web/server.h"
 
@@ -11,21 +16,48 @@ constexpr std::uint16_t default_port = 7380;
 
 struct Options {
   std::string cluster;
-  std::string dataset;
+  GatewayOptions gateway;
   std::string listen = "127.0.0.1";
   std::uint16_t port = default_port;
   bool allow_writes = false;
 };
 
-Result<> run(const Options& options) {
+// It must be the same in the next run, and no other server's.
+std::string default_slot(const Address& address) {
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  return fmt::format("serve {} on {}", address.text(), host.data());
+}
+
+// A clean stop leaves no span that may be lost. The server's threads never end, so none is awaited.
+[[noreturn]] void tend_spool(web::Site& site, const bench::Interruptions& interruptions) {
+  std::thread([&site] {
+    while (!site.writers.resume(site.admin())) std::this_thread::sleep_for(1s);
+  }).detach();
+  while (interruptions.sleep(1h)) {
+  }
+  const Result<> finished = site.writers.finish();
+  if (!finished) std::cerr << fmt::format("freezeframe: {}\n", finished.error().message);
+  std::_Exit(finished ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+Result<> run(Options options) {
   const Result<Address> address = parse_address(options.listen, options.port);
   if (!address) return fail(ErrorCode::usage, "--listen: {}", address.error().message);
+  const bool has_spool = !options.gateway.spool.empty();
+  if (!has_spool && !options.gateway.slot.empty())
+    return fail(ErrorCode::usage, "--slot needs --spool");
+  if (has_spool && options.gateway.slot.empty()) options.gateway.slot = default_slot(*address);
+  std::optional<bench::Interruptions> interruptions;
+  if (has_spool) interruptions.emplace();
   std::unique_ptr<Admin> admin = TRY(Admin::connect(options.cluster, Role::reader));
   if (options.allow_writes && admin->cluster().uses_tls())
     return fail(ErrorCode::usage,
                 "with TLS, credentials say who may write: leave out --allow-writes");
+  if (has_spool && !options.allow_writes && !admin->cluster().uses_tls())
+    return fail(ErrorCode::usage, "--spool is for writes, which without TLS need --allow-writes");
   web::Server server = TRY(web::Server::listen(admin->cluster(), *address));
-  web::Site site(std::move(admin), options.dataset);
+  web::Site site(std::move(admin), options.gateway);
   site.allows_writes = options.allow_writes;
   // Unlike fmt::print, a stream does not throw if nobody reads it.
   if (const Result<std::string> url = server.url()) {
@@ -33,13 +65,17 @@ Result<> run(const Options& options) {
   } else {
     std::cerr << fmt::format("Listening at {}, but {}\n", address->text(), url.error().message);
   }
+  if (has_spool) {
+    start_logging();
+    std::thread([&] { tend_spool(site, *interruptions); }).detach();
+  }
   server.run(std::bind_front(web::route, std::ref(site)));
 }
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   add_cluster_option(app, options->cluster);
-  add_dataset_option(app, options->dataset);
+  add_dataset_option(app, options->gateway.dataset);
   app.add_option("--listen", options->listen, "Where to listen")
       ->type_name("HOST[:PORT]")
       ->capture_default_str();
@@ -48,6 +84,15 @@ Action define(CLI::App& app) {
       ->capture_default_str();
   app.add_flag("--allow-writes", options->allow_writes,
                "Without TLS, let any program that reaches this server write");
+  app.add_option("--spool", options->gateway.spool,
+                 "Keep written records here through an outage and a restart")
+      ->type_name("DIR");
+  app.add_option("--slot", options->gateway.slot,
+                 "With --spool, this writer's lasting name [its address and its machine's name]")
+      ->type_name("NAME");
+  app.add_option("--class", options->gateway.sensor_class,
+                 "The class of any sensor that a write adds to --dataset [default]")
+      ->type_name("CLASS");
   return [options] { return run(*options); };
 }
 

@@ -99,6 +99,12 @@ struct GatewayOptions {
 
   // The class of the new sensors that it declares without one. If empty, the default class.
   std::string sensor_class;
+
+  // The caller takes a sensor on only once it has a record of it in hand, as `write` does. The
+  // frontier then waits while `declare` does, and goes on waiting out the lateness for the sensors
+  // that an earlier run left in the spool. Off, since a gateway that knows its sensors beforehand
+  // need hold no frontier for those. A script always has it. See journal/writers-with-a-spool.md.
+  bool adopts_on_arrival = false;
 };
 
 struct GatewayStatus {
@@ -189,6 +195,10 @@ class Gateway {
 
   // Waits until every record offered before this call has its verdict.
   Result<> flush();
+
+  // Waits until each of them has its verdict, or is synced in the spool. The spool will do only
+  // while some record has had no verdict for a second. With no spool, this is `flush`.
+  Result<> sync();
 
   // Stops polling sources, flushes and closes the streams, so that the frontier does not wait out
   // the grace. Nothing may be appended afterwards. It does not finish an archive. With a spool, it

@@ -346,9 +346,17 @@ class Store:
             connection = self._database.get().cursor()
         return connection.sql(query, params=parameters)
 
-    def writer(self, *, dataset: str = "live", sensor_class: str | None = None) -> Writer:
-        """The sensors that it registers are put in `sensor_class`, or else in the default class."""
-        return Writer(self._cluster, dataset, self._zone, sensor_class or "")
+    def writer(
+        self, *, dataset: str = "live", sensor_class: str | None = None, slot: str | None = None,
+        spool: Path | None = None
+    ) -> Writer:
+        """The sensors that it registers are put in `sensor_class`, or else in the default class.
+
+        With a `slot`, which is its lasting name, and a `spool`, which is a folder, it keeps its
+        records through an outage and its own restart.
+        """
+        return Writer(self._cluster, dataset, self._zone, sensor_class or "", slot or "",
+                      os.path.abspath(spool) if spool else "")
 
     def import_table(
         self, table: Any, *, dataset: str, time: str = "time", sensor: str | None = None,

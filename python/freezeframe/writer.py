@@ -38,13 +38,16 @@ class Receipt:
 
     @property
     def status(self) -> str:
-        """Waits for the verdict: "saved", "late", "future", "cause_rejected" and so on."""
-        return self._writer.get().wait(self._receipt)[0]
+        """Waits for the verdict: "saved", "late", "future", "cause_rejected" and so on.
+
+        In an outage, a writer with a spool gives "spooled" until there is one.
+        """
+        return self._writer.get().wait(self._receipt, True)[0]
 
     @property
     def stamp(self) -> np.datetime64:
         """Waits until the record is saved. Raises Rejected if it is not."""
-        status, stamp, why = self._writer.get().wait(self._receipt)
+        status, stamp, why = self._writer.get().wait(self._receipt, False)
         if status != "saved":
             raise Rejected(f"{status}: {why}")
         return np.datetime64(stamp, "ns")
@@ -78,8 +81,10 @@ class Writer:
     Use it in a `with` block, which closes it.
     """
 
-    def __init__(self, cluster: str, dataset: str, zone: str, sensor_class: str = "") -> None:
-        self._own = OfThisProcess(_native.Writer(cluster, dataset, sensor_class))
+    def __init__(self, cluster: str, dataset: str, zone: str, sensor_class: str = "",
+                 slot: str = "", spool: str = "") -> None:
+        self._own = OfThisProcess(_native.Writer(cluster, dataset, sensor_class, slot, spool))
+        self._has_spool = bool(spool)
         self._zone = zone
         self._sensors: dict[str, tuple[int, np.dtype[np.void]]] = {}
         self._last_rows: tuple[list[str], Array, np.dtype[np.void]] | None = None
@@ -91,6 +96,12 @@ class Writer:
     @property
     def _native(self) -> _native.Writer:
         return self._own.get()
+
+    @property
+    def lost_span(self) -> tuple[np.datetime64, np.datetime64] | None:
+        """If this slot's last run was killed: when it may have lost what it had not flushed."""
+        span = self._native.lost_span()
+        return span and (np.datetime64(span[0], "ns"), np.datetime64(span[1], "ns"))
 
     def declare(
         self, sensors: str | Sequence[str], channels: Mapping[str, npt.DTypeLike], *,
@@ -160,7 +171,10 @@ class Writer:
         self._native.append_many(ids, times, pack(values, dtype, len(ids)), tokens)
 
     def flush(self) -> None:
-        """Waits for every verdict. Raises Rejected if any since the last flush is a rejection."""
+        """Waits for every verdict. Raises Rejected if any since the last flush is a rejection.
+
+        In an outage, a writer with a spool waits only until the records are synced there.
+        """
         self._native.flush(False)
 
     def close(self) -> None:
@@ -196,9 +210,13 @@ class Writer:
                                         scales or {})
         ids = as_array(declared, np.uint32)
         if waits:
-            self._native.wait_until_ready(ids)
+            self._await_groups(ids)
         dtype = dtype_of(channels)
         self._sensors.update((name, (int(id_), dtype)) for name, id_ in zip(names, ids))
+
+    def _await_groups(self, ids: Array) -> None:
+        if not self._has_spool:  # That takes records though no group does.
+            self._native.wait_until_ready(ids)
 
     def _follow_catalog(self) -> None:
         version = self._native.catalog_version()
@@ -223,7 +241,7 @@ class Writer:
             ids = np.array([entry[0] for entry in known.values()], np.uint32)
             self._native.adopt(ids)
             if waits:
-                self._native.wait_until_ready(ids)
+                self._await_groups(ids)
             self._sensors.update((name, (e[0], dtype_of(e[1]))) for name, e in known.items())
         if new := [name for name, entry in found.items() if entry is None]:
             self._declare(new, [_implied_channel(name, value) for name, value in values.items()],

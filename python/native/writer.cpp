@@ -3,8 +3,8 @@
 #include <mutex>
 
 #include "binding.h"
-#include "freezeframe/gateway.h"
 #include "plain_values.h"
+#include "write/shared_gateway.h"
 
 namespace freezeframe::python {
 namespace {
@@ -37,11 +37,22 @@ std::vector<Token> parse_tokens(const std::vector<std::string>& texts) {
 // a busy interpreter cannot hold back a seal.
 class Writer {
  public:
-  Writer(const std::string& cluster, const std::string& dataset, const std::string& sensor_class)
-      : dataset_(dataset) {
-    GatewayOptions options{.dataset = dataset, .sensor_class = sensor_class};
+  Writer(const std::string& cluster, const std::string& dataset, const std::string& sensor_class,
+         const std::string& slot, const std::string& spool)
+      : dataset_(dataset), has_spool_(!spool.empty()) {
+    GatewayOptions options{
+        .dataset = dataset, .slot = slot, .spool = spool, .sensor_class = sensor_class};
     options.on_verdicts = [this](const Verdicts& verdicts) { note(verdicts); };
-    gateway_ = without_gil([&] { return Gateway::open(cluster, std::move(options)); });
+    gateway_ = without_gil([&] { return open_for_callers(cluster, std::move(options)); });
+    const std::lock_guard lock(mutex_);
+    is_open_ = true;
+  }
+
+  // The instants between which the last run may have lost what it had not synced.
+  std::optional<std::pair<std::int64_t, std::int64_t>> lost_span() const {
+    const auto span = gateway_->status().lost_span;
+    if (!span) return std::nullopt;
+    return std::pair(span->from.time_since_epoch().count(), span->to.time_since_epoch().count());
   }
 
   std::shared_ptr<Dataset> dataset() const {
@@ -128,18 +139,19 @@ class Writer {
   }
 
   // The status, the stamp and the reason for a rejection, once there is a verdict.
-  auto await(const Receipt& receipt) {
+  auto await(const Receipt& receipt, bool spool_will_do) {
     const auto so_far = [&]() -> Outcome {
       const std::lock_guard lock(mutex_);
       return *receipt.outcome;
     };
     // Another record may be all that lacks a verdict.
     const auto flush_for_it = [&] {
-      const Result<> flushed = gateway_->flush();
+      const Result<> flushed = spool_will_do ? gateway_->sync() : gateway_->flush();
       return so_far().status.empty() ? flushed : Result<>();
     };
     if (so_far().status.empty()) without_gil(flush_for_it);
-    const Outcome outcome = so_far();
+    Outcome outcome = so_far();
+    if (outcome.status.empty() && spool_will_do && has_spool_) outcome.status = "spooled";
     if (outcome.status.empty()) raise({ErrorCode::unavailable, "the record has no verdict"});
     return std::tuple(outcome.status, outcome.stamp, outcome.why);
   }
@@ -147,7 +159,12 @@ class Writer {
   // Raises Rejected for those since the last call. No Python code may run between taking the count
   // and raising, for a signal's handler could raise there instead.
   void flush(bool finish) {
-    without_gil([&] { return finish ? gateway_->finish() : gateway_->flush(); });
+    // With a spool, `finish` waits only a second, even for a cluster that is making progress.
+    if (finish && has_spool_) {
+      const GilReleased released;
+      std::ignore = gateway_->flush();
+    }
+    without_gil([&] { return finish ? gateway_->finish() : gateway_->sync(); });
     check_signals();
     const py::object rejected = exception_for(ErrorCode::rejected);
     if (const std::string message = take_rejections(); !message.empty()) raise(rejected, message);
@@ -194,7 +211,9 @@ class Writer {
       const bool saved = verdicts.verdicts[row] == Verdict::saved;
       rejected_ += saved ? 0 : 1;
       if (!saved && reasons_.size() < reasons_max) {
-        reasons_.push_back(gateway_->explain(verdicts, row));
+        // An earlier run's record may have its verdict while the gateway is still being opened.
+        reasons_.push_back(is_open_ ? gateway_->explain(verdicts, row)
+                                    : std::string(name_of(verdicts.verdicts[row])));
       }
       // Most receipts are dropped unread.
       if (const auto outcome = take_awaited(verdicts.tickets[row]); outcome.use_count() > 1) {
@@ -215,8 +234,10 @@ class Writer {
   }
 
   std::string dataset_;
+  bool has_spool_;
   std::unordered_map<std::uint32_t, PlainValues> packers_;  // The GIL guards it.
   std::mutex mutex_;
+  bool is_open_ = false;
   std::deque<std::shared_ptr<Awaited>> awaited_;  // By ticket. Null once it has its verdict.
   std::uint64_t first_awaited_ = 1;
   std::uint64_t rejected_ = 0;
@@ -231,7 +252,9 @@ void bind_writer(py::module_& module) {
     return format_token(receipt.outcome->is_saved ? receipt.outcome->of_verdict : receipt.token);
   });
   py::class_<Writer>(module, "Writer")
-      .def(py::init<const std::string&, const std::string&, const std::string&>())
+      .def(py::init<const std::string&, const std::string&, const std::string&, const std::string&,
+                    const std::string&>())
+      .def("lost_span", &Writer::lost_span)
       .def("dataset", &Writer::dataset)
       .def("catalog_version", &Writer::catalog_version)
       .def("fetch_catalog", &Writer::fetch_catalog)

@@ -127,6 +127,7 @@ class Gateway::Impl {
         dataset_(options.dataset),
         class_of_new_(options.sensor_class),
         is_script_(options.slot.empty()),
+        adopts_on_arrival_(is_script_ || options.adopts_on_arrival),
         thread_(std::move(loop), setup_of(std::move(options)), admin_->cached(), cluster_.id) {}
 
   ~Impl() { stop_liaison(); }
@@ -224,10 +225,10 @@ class Gateway::Impl {
     std::size_t carriers = 0;
   };
 
-  // P10. A script's caller may have a new sensor's record in hand while it waits for the directory.
+  // P10. The caller may have a new sensor's record in hand while it waits for the directory.
   template <class Ask>
   std::invoke_result_t<Ask> keeping_room(Ask ask) {
-    if (!is_script_) return ask();
+    if (!adopts_on_arrival_) return ask();
     const Uptime began_at = thread_.call([](Core& core, Now now) {
       core.begin_registration(now);
       return now.steady;
@@ -340,6 +341,7 @@ class Gateway::Impl {
   std::string dataset_;
   std::string class_of_new_;
   bool is_script_;
+  bool adopts_on_arrival_;
   Load load_;
   // On the core's thread: the sensors that the next wait is about, or that the last was.
   std::set<SensorId> adopted_;
@@ -438,6 +440,7 @@ Result<> Gateway::append(std::span<const Offer> offers) { return impl_->thread()
 Result<> Gateway::add_source(Source& source) { return impl_->thread().add_source(source); }
 void Gateway::remove_source(Source& source) { impl_->thread().remove_source(source); }
 Result<> Gateway::flush() { return impl_->thread().flush(); }
+Result<> Gateway::sync() { return impl_->thread().sync(); }
 Result<> Gateway::finish() { return impl_->finish(); }
 
 GatewayStatus Gateway::status() const {

@@ -69,6 +69,11 @@ Setup CoreThread::observed(Setup setup) {
     setup.listens_since = hooks_->listens_since;
     setup.on_leftovers = hooks_->on_leftovers;
   }
+  if (setup.options.adopts_on_arrival) {
+    setup.on_leftovers = [this](std::span<const SensorId> sensors) {
+      leftovers_.insert(leftovers_.end(), sensors.begin(), sensors.end());
+    };
+  }
   setup.options.on_verdicts = [this, listener = setup.options.on_verdicts](const Verdicts& each) {
     rejections_.add(each, core_.clock());
     if (listener) listener(each);
@@ -159,6 +164,8 @@ Uptime CoreThread::on_turn(Now /*at_start*/) {
     if (Result<> right = hooks_->check_right(); !right) core_.stop(std::move(right.error()));
   }
   const Now now = loop_->now();
+  // P10. No seal waits for a sensor that only the spool names, but its next record may be coming.
+  if (!leftovers_.empty()) std::ignore = core_.adopt(std::exchange(leftovers_, {}), now);
   inbox_.begin_turn(now.steady);
   Uptime next = core_.on_turn(now);
   if (!inbox_.let_gather(core_.lets_gather(inbox_))) next = now.steady;
@@ -240,7 +247,8 @@ Result<> CoreThread::append(std::span<const Offer> offers) {
   return {};
 }
 
-Result<> CoreThread::flush(Uptime deadline_max) {
+Result<> CoreThread::wait_for_appended(const std::function<bool(Core&, Uptime)>& is_done,
+                                       Uptime deadline_max) {
   const std::uint64_t appended = inbox_.put_count();
   std::optional<Uptime> all_offered_at;
   return wait_for(
@@ -248,9 +256,23 @@ Result<> CoreThread::flush(Uptime deadline_max) {
         if (core.fatal()) return fail(*core.fatal());
         if (inbox_.taken_count() < appended) return std::nullopt;
         if (!all_offered_at) all_offered_at = loop_->now().steady;
-        return core.oldest_pending() > *all_offered_at ? std::optional(Result<>{}) : std::nullopt;
+        return is_done(core, *all_offered_at) ? std::optional(Result<>{}) : std::nullopt;
       },
       deadline_max);
+}
+
+Result<> CoreThread::flush(Uptime deadline_max) {
+  return wait_for_appended([](Core& core, Uptime at) { return core.oldest_pending() > at; },
+                           deadline_max);
+}
+
+Result<> CoreThread::sync() {
+  const auto is_safe = [this](Core& core, Uptime at) {
+    const Uptime oldest = core.oldest_pending();
+    return oldest > at || (core.has_spool() && core.spool()->safe_through() >= at &&
+                           oldest <= loop_->now().steady - timing::verdicts_awaited);
+  };
+  return wait_for_appended(is_safe, never);
 }
 
 Result<> CoreThread::finish() {
@@ -262,7 +284,7 @@ Result<> CoreThread::finish() {
     if (inbox_.taken_count() == inbox_.put_count()) core_.end_input();
   });
   const bool spools = core_.has_spool();
-  Result<> flushed = flush(spools ? loop_->now().steady + timing::spooling_finish_waits : never);
+  Result<> flushed = flush(spools ? loop_->now().steady + timing::verdicts_awaited : never);
   const bool unanswered = !flushed && !loop_->call([&] { return core_.fatal().has_value(); });
   if (!unanswered) {
     loop_->call([&] { core_.finish(); });

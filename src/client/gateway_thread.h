@@ -37,6 +37,7 @@ class CoreThread final : private Machine {
   void add_carrier(std::unique_ptr<EventLoop> loop);
   Result<> append(std::span<const Offer> offers);
   Result<> flush() { return flush(never); }
+  Result<> sync();
   Result<> finish();
   Result<> add_source(Source& source);
   void remove_source(Source& source);
@@ -58,6 +59,9 @@ class CoreThread final : private Machine {
   std::unique_ptr<SpoolHeir> make_heir(const GatewayOptions& options);
   Result<> wait_for(const Goal& goal, Uptime deadline_max);
   Result<> flush(Uptime deadline_max);
+  // `is_done` is given a moment by which every record that was appended before had been offered.
+  Result<> wait_for_appended(const std::function<bool(Core&, Uptime)>& is_done,
+                             Uptime deadline_max);
   Result<> spool_the_rest();
   void follow_disk();
   void tell_of_losses();
@@ -83,6 +87,7 @@ class CoreThread final : private Machine {
   std::once_flag heir_stopped_;
   Inbox inbox_;
   RejectionTally rejections_;
+  std::vector<SensorId> leftovers_;  // To be adopted in the next turn.
   Core core_;
   std::vector<Source*> sources_;
   std::set<int> watched_;

@@ -49,9 +49,9 @@ constexpr Duration flood_gathers_for = 250us;
 // A wall clock this far from the gateway's own deserves an alarm.
 constexpr Duration wall_error_max = 1ms;
 
-// With a spool, a gateway that stops waits this long for verdicts. A stream that cannot be closed
+// With a spool, `finish` and `sync` wait this long for verdicts. A stream that cannot be closed
 // within the second span closes after its grace.
-constexpr Duration spooling_finish_waits = 1s;
+constexpr Duration verdicts_awaited = 1s;
 constexpr Duration closing_waits = protocol::timing::term_timeout_max;
 
 constexpr Duration lost_span_shown_for = 1h;

@@ -73,8 +73,8 @@ std::atomic<bool> last_line_failed = false;
 
 // A console asks for the two that are left out every second, and they have no records.
 bool is_logged(const Request& request) {
-  return request.path.starts_with("/v1/") && request.path != "/v1/status" &&
-         request.path != "/v1/extent";
+  return is_write(request.path) || (request.path.starts_with("/v1/") &&
+                                    request.path != "/v1/status" && request.path != "/v1/extent");
 }
 
 bool write_line(const Request& request, std::string_view event, const Json& details) {
@@ -101,6 +101,8 @@ Result<> log_request(const Request& request) {
   if (!is_logged(request)) return {};
   Json query = Json::object();
   for (const auto& [name, value] : request.query) query[name].push_back(value);
+  if (takes_line_protocol(request.path))
+    query.erase("p");  // A password that is meant for InfluxDB.
   return write_line(request, "request", {{"query", query}}) ? Result<>() : fail_to_log();
 }
 

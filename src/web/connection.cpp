@@ -40,11 +40,16 @@ constexpr std::array<std::pair<const char*, const char*>, 3> common_headers{{
 }};
 
 // Browsers add these headers, and no page can leave them out. An old one may lack them, but there a
-// page can send JSON only as one of these types.
-bool may_be_from_a_page(const http::fields& headers) {
+// page can send records only as one of these types. InfluxDB's clients send plain text too, so they
+// are told from such a browser by its name, which no page can change either.
+bool may_be_from_a_page(const http::fields& headers, std::string_view path) {
   const std::string_view type = headers[http::field::content_type];
+  const bool is_an_agent = takes_line_protocol(path) && headers.count(http::field::referer) == 0 &&
+                           !boost::icontains(headers[http::field::user_agent], "Mozilla") &&
+                           !boost::icontains(headers[http::field::user_agent], "Opera/");
   return headers.count(http::field::origin) > 0 || headers.count("Sec-Fetch-Site") > 0 ||
-         boost::istarts_with(type, "text/plain") || boost::istarts_with(type, "multipart/");
+         (boost::istarts_with(type, "text/plain") && !is_an_agent) ||
+         boost::istarts_with(type, "multipart/");
 }
 
 // A header that is given twice is one list.
@@ -60,10 +65,10 @@ Result<Request> request_in(const http::request<http::string_body>& message) {
   return Request{
       .reads = message.method() == http::verb::get || message.method() == http::verb::head,
       .host = target.host.empty() ? std::string(message[http::field::host]) : target.host,
-      .path = std::move(target.path),
+      .path = target.path,
       .query = std::move(target.query),
       .posts = message.method() == http::verb::post,
-      .may_be_from_a_page = may_be_from_a_page(message),
+      .may_be_from_a_page = may_be_from_a_page(message, target.path),
       .content_encoding = content_encoding_in(message)};
 }
 
@@ -120,7 +125,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_request() {
     set_idle(true);
     parser_.emplace().header_limit(head_size_max);
-    parser_->body_limit(body_size_max);
+    parser_->body_limit(UINT64_MAX);  // Until the page is known, which decides the status.
     tcp_.expires_after(patience);
     auto then = [self = shared_from_this()](beast::error_code error, std::size_t) {
       self->on_request(error);
@@ -235,15 +240,22 @@ class Connection::Reply final : public Response {
     return ::poll(&watched, 1, 0) > 0;
   }
 
-  Result<std::string> read_body() override {
+  Result<std::string> read_body(unsigned status_if_too_large) override {
     auto& request = connection_.parser_->get();
+    const auto refuse_body = [&](beast::error_code error) {
+      if (error == http::error::body_limit) status = status_if_too_large;
+      return fail_to_parse(error);
+    };
+    if (connection_.parser_->content_length().value_or(0) > body_size_max)
+      return refuse_body(http::error::body_limit);
+    connection_.parser_->body_limit(body_size_max);
     Sent done;
     std::future<beast::error_code> outcome = done.get_future();
     asio::post(connection_.tcp_.get_executor(), [&, done = std::move(done)]() mutable {
       connection_.read_body(boost::iequals(request[http::field::expect], "100-continue"),
                             std::move(done));
     });
-    if (const beast::error_code error = outcome.get()) return fail_to_parse(error);
+    if (const beast::error_code error = outcome.get()) return refuse_body(error);
     TRY(check_rights());
     message_.keep_alive(request.keep_alive());
     return std::move(request.body());
@@ -285,7 +297,7 @@ class Connection::Reply final : public Response {
     for (const auto& [name, value] : common_headers) message_.set(name, value);
     for (const auto& [name, value] : headers) message_.insert(name, value);
     if (whole) {
-      message_.content_length(held_.size());
+      if (status != 204) message_.content_length(held_.size());
     } else if (message_.version() >= 11) {
       message_.chunked(true);
     } else {

@@ -86,6 +86,16 @@ Result<> serve_metrics(Call& call) {
   page.counter("http_requests_total", "HTTP requests.", static_cast<double>(counts.requests));
   page.counter("http_failures_total", "HTTP requests that were refused or cut short.",
                static_cast<double>(counts.failures));
+  for (const auto& [status, count] : {std::pair("saved", counts.saved_values.load()),
+                                      {"late", counts.late_values},
+                                      {"spooled", counts.spooled_values},
+                                      {"refused", counts.refused_values}}) {
+    page.counter("http_line_values_total",
+                 "Values of line protocol, by what their senders were told.",
+                 static_cast<double>(count), {{"status", status}});
+  }
+  page.counter("http_unreadable_lines_total", "Lines that were not line protocol.",
+               static_cast<double>(counts.unreadable_lines));
   page.gauge("http_reads_in_progress", "Reads being answered, subscriptions included.",
              static_cast<double>(call.site.reads_in_progress.used()));
   if (const ClusterFile cluster = TRY(read_cluster_file(call.site.cluster_file()));

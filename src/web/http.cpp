@@ -64,8 +64,10 @@ void Response::refuse(const Error& error) {
   if (status == 200) status = status_of(error.code);
   type = json_type;
   headers.clear();
-  held_ =
-      json_line(nlohmann::ordered_json{{"error", name_of(error.code)}, {"message", error.message}});
+  held_ = describe_refusal != nullptr
+              ? describe_refusal(*this, error)
+              : json_line(nlohmann::ordered_json{{"error", name_of(error.code)},
+                                                 {"message", error.message}});
 }
 
 }  // namespace freezeframe::web

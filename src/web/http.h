@@ -30,8 +30,18 @@ struct Request {
   std::optional<Client> client;  // With TLS.
 };
 
-// The one page that takes a POST.
 constexpr std::string_view write_path = "/v1/write";
+constexpr std::string_view influx_1_write_path = "/write";
+constexpr std::string_view influx_2_write_path = "/api/v2/write";
+
+constexpr bool takes_line_protocol(std::string_view path) {
+  return path == influx_1_write_path || path == influx_2_write_path;
+}
+
+// Only these pages take a POST.
+constexpr bool is_write(std::string_view path) {
+  return path == write_path || takes_line_protocol(path);
+}
 
 constexpr std::string_view json_type = "application/json";
 constexpr std::string_view text_type = "text/plain; charset=utf-8";
@@ -64,11 +74,12 @@ class Response {
   virtual bool client_has_gone() const = 0;
 
   // The request's body is read only for a handler that wants it, and only before it writes.
-  virtual Result<std::string> read_body() = 0;
+  virtual Result<std::string> read_body(unsigned status_if_too_large) = 0;
 
   // Puts `{"error": ..., "message": ...}` in the place of whatever is held. A handler that knows a
   // better status than the error's own sets it first.
   void refuse(const Error& error);
+  std::string (*describe_refusal)(Response&, const Error&) = nullptr;  // For another form.
 
  protected:
   ~Response() = default;

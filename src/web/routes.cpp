@@ -44,6 +44,7 @@ constexpr std::array health_routes{
     Route{"/v1/status", serve_status, Open::to_guests},
     Route{"/healthz", serve_healthz},
     Route{"/metrics", serve_metrics},
+    Route{"/ping", serve_ping},
 };
 
 Result<> run_read(const Route& route, Call& call) {
@@ -71,6 +72,7 @@ Result<> run(std::string_view path, Call& call) {
 
 Result<> answer(const Request& request, Call& call) {
   TRY(call.response.check_rights());
+  if (takes_line_protocol(request.path)) return serve_line_protocol(request, call);
   Result<> outcome = request.posts ? serve_write(request, call) : run(request.path, call);
   // The dataset may have been dropped since its reader connected, and another given its name.
   if (!outcome && outcome.error().code == ErrorCode::lost && call.response.untouched() &&

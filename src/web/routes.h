@@ -2,6 +2,7 @@
 #pragma once
 
 #include "web/call.h"
+#include "web/write_body.h"
 
 namespace freezeframe::web {
 
@@ -24,7 +25,13 @@ Result<> serve_verify(Call& call);
 Result<> serve_export(Call& call);
 
 // write.cpp
+Result<> check_may_write(const Request& request, const Site& site);
+Result<Coding> coding_of(const Request& request, Response& response);
 Result<> serve_write(const Request& request, Call& call);
+
+// influx.cpp
+Result<> serve_line_protocol(const Request& request, Call& call);
+Result<> serve_ping(Call& call);
 
 // watch.cpp
 Result<> serve_watch(Call& call);

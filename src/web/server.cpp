@@ -98,8 +98,7 @@ class Server::Impl {
   [[noreturn]] void run(Handler handler) {
     connections_.handler = [this, handler = std::move(handler)](const Request& request,
                                                                 Response& response) -> Result<> {
-      if (const bool writes = request.path == write_path;
-          writes ? !request.posts : !request.reads) {
+      if (const bool writes = is_write(request.path); writes ? !request.posts : !request.reads) {
         const std::string allowed = writes ? "POST" : "GET, HEAD";
         const Error refusal{ErrorCode::usage, "this page takes only " + allowed};
         log_refusal(request, refusal);

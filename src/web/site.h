@@ -7,6 +7,7 @@
 #include "admin/survey.h"
 #include "freezeframe/extent.h"
 #include "web/allowance.h"
+#include "web/writers.h"
 
 namespace freezeframe::web {
 
@@ -16,9 +17,13 @@ std::size_t bytes_of_new_names(const ReadOptions& options);
 // Thread-safe.
 class Site {
  public:
-  Site(std::unique_ptr<Admin> admin, std::string dataset)
-      : admin_(std::move(admin)), dataset_(std::move(dataset)) {}
+  // `options` has the default dataset, and is otherwise for the `writers`.
+  Site(std::unique_ptr<Admin> admin, const GatewayOptions& options)
+      : writers(admin->cluster().path, options),
+        admin_(std::move(admin)),
+        dataset_(options.dataset) {}
 
+  Admin& admin() { return *admin_; }
   std::string cluster_file() const { return admin_->cluster().path; }
 
   // For requests that name none.
@@ -42,11 +47,19 @@ class Site {
   struct Counts {
     std::atomic<std::uint64_t> requests = 0;
     std::atomic<std::uint64_t> failures = 0;
+    // The rest are of line protocol.
+    std::atomic<std::uint64_t> saved_values = 0;
+    std::atomic<std::uint64_t> late_values = 0;
+    std::atomic<std::uint64_t> spooled_values = 0;
+    std::atomic<std::uint64_t> refused_values = 0;
+    std::atomic<std::uint64_t> unreadable_lines = 0;
   } counts;
+
+  Writers writers;
 
   // Each holds a thread, and perhaps a whole picture as text.
   Allowance reads_in_progress{256, "reads are in progress already"};
-  // Each holds its body, and a gateway with its threads.
+  // Each holds its body, and perhaps a gateway with its threads.
   Allowance writes_in_progress{32, "writes are in progress already"};
   Allowance exports_in_progress{4, "exports are in progress already"};
 

@@ -112,10 +112,15 @@ Result<Coding> parse_coding(std::string_view text) {
   return fail(ErrorCode::usage, "the Content-Encoding must be gzip or deflate, or be left out");
 }
 
-Result<std::string> lines_in(std::string body, Coding coding, std::size_t size_max) {
-  // No JSON starts as gzip does, so a sender that leaves out the header is understood too.
+Result<std::string> unpacked(std::string body, Coding coding, std::size_t size_max) {
+  // No text starts as gzip does, so a sender that leaves out the header is understood too.
   if (!body.empty() && (coding == Coding::compressed || body.starts_with(gzip_magic)))
-    body = TRY(decompress(body, size_max));
+    return decompress(body, size_max);
+  return body;
+}
+
+Result<std::string> lines_in(std::string body, Coding coding, std::size_t size_max) {
+  body = TRY(unpacked(std::move(body), coding, size_max));
   if (JsonTokens(body).next().is('[')) body = TRY(elements_of(body));
   TRY(check_has_a_record(body));
   return body;

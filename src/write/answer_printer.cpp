@@ -16,21 +16,31 @@ constexpr std::size_t places_at_once_max = 4096;
 AnswerPrinter::AnswerPrinter(std::FILE* out)
     : out_(out), thread_([this] { print_until_closed(); }) {}
 
-std::uint64_t AnswerPrinter::expect(std::size_t line) {
+std::uint64_t AnswerPrinter::expect(std::size_t line, bool ends_line) {
   const std::lock_guard lock(mutex_);
-  places_.push_back({line});
+  places_.push_back({line, ends_line});
   return first_ticket_ + places_.size() - 1;
 }
 
-void AnswerPrinter::answer(const Verdicts& verdicts, const Gateway& gateway) {
+AnswerPrinter::Place* AnswerPrinter::unanswered(std::uint64_t ticket) {
+  Place* place = ticket >= first_ticket_ ? &places_.at(ticket - first_ticket_) : nullptr;
+  return place != nullptr && !place->answered ? place : nullptr;
+}
+
+void AnswerPrinter::answer(const CallersVerdicts& own, const Gateway& gateway) {
+  const Verdicts& verdicts = own.verdicts;
   const std::lock_guard lock(mutex_);
-  for (std::size_t row = 0; row < verdicts.size(); ++row) {
-    Place& place = places_.at(verdicts.tickets[row] - first_ticket_);
-    place.answered = true;
-    place.verdict = verdicts.verdicts[row];
-    place.token = verdicts.token(row);
-    if (place.verdict == Verdict::saved) continue;
-    place.error = gateway.explain(verdicts, row);
+  for (std::size_t row = own.from; row < own.to; ++row) {
+    Place* place = unanswered(own.ticket(row));
+    if (place == nullptr) {
+      log_if_not_stored(verdicts.verdicts[row]);
+      continue;
+    }
+    place->answered = true;
+    place->verdict = verdicts.verdicts[row];
+    place->token = verdicts.token(row);
+    if (place->verdict == Verdict::saved) continue;
+    place->error = gateway.explain(verdicts, row);
     ++rejected_;
   }
   changed_.notify_all();
@@ -39,14 +49,32 @@ void AnswerPrinter::answer(const Verdicts& verdicts, const Gateway& gateway) {
 void AnswerPrinter::refuse(std::uint64_t ticket, const std::string& why) {
   const std::lock_guard lock(mutex_);
   Place& place = places_.at(ticket - first_ticket_);
-  place = {place.line, true, Verdict::invalid, {}, why};
+  place = {place.line, place.ends_line, true, Verdict::invalid, {}, why};
   ++rejected_;
   changed_.notify_all();
 }
 
+void AnswerPrinter::answer_spooled(std::span<const std::uint64_t> tickets) {
+  const std::lock_guard lock(mutex_);
+  for (const std::uint64_t ticket : tickets) {
+    if (Place* place = unanswered(ticket)) place->answered = true;
+  }
+  changed_.notify_all();
+}
+
+int AnswerPrinter::Place::gravity() const {
+  if (!verdict) return 1;
+  if (verdict == Verdict::saved) return 0;
+  return verdict == Verdict::late ? 2 : 3;
+}
+
 void AnswerPrinter::append_answer(const Place& place, std::string& out) {
+  if (!place.verdict) {
+    out += "{\"status\": \"spooled\"}\n";
+    return;
+  }
   out += R"({"status": ")";
-  out += name_of(place.verdict);
+  out += name_of(*place.verdict);
   if (place.verdict == Verdict::saved) {
     out += R"(", "stamp": ")";
     append_instant(out, place.token.instant);
@@ -69,6 +97,7 @@ void AnswerPrinter::append_answer(const Place& place, std::string& out) {
 void AnswerPrinter::print_until_closed() {
   std::vector<Place> ready;
   std::string text;
+  std::optional<Place> gravest;  // Of a line that has more records.
   while (true) {
     {
       std::unique_lock lock(mutex_);
@@ -80,7 +109,13 @@ void AnswerPrinter::print_until_closed() {
       }
     }
     changed_.notify_all();
-    for (const Place& place : ready) append_answer(place, text);
+    for (Place& place : ready) {
+      const bool ends_line = place.ends_line;
+      if (!gravest || place.gravity() > gravest->gravity()) gravest = std::move(place);
+      if (!ends_line) continue;
+      append_answer(*gravest, text);
+      gravest.reset();
+    }
     std::fwrite(text.data(), 1, text.size(), out_);
     std::fflush(out_);
     ready.clear();

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "freezeframe/gateway.h"
+#include "write/shared_gateway.h"
 
 namespace freezeframe {
 
@@ -17,11 +17,15 @@ class AnswerPrinter {
   explicit AnswerPrinter(std::FILE* out);
   ~AnswerPrinter() { close(); }
 
-  // Keeps a place for the answer to this line of input, and gives its ticket.
-  std::uint64_t expect(std::size_t line);
+  // Keeps a place for a record of this line of input, and gives its ticket. A line with several
+  // records gets one answer: that of the first which is not stored, or else not saved.
+  std::uint64_t expect(std::size_t line, bool ends_line = true);
 
-  void answer(const Verdicts& verdicts, const Gateway& gateway);
+  void answer(const CallersVerdicts& own, const Gateway& gateway);
   void refuse(std::uint64_t ticket, const std::string& why);
+
+  // Those of these that have no verdict yet are answered as `spooled`.
+  void answer_spooled(std::span<const std::uint64_t> tickets);
 
   // How many places are kept. `drain` waits until the answers that can be printed have been.
   std::size_t unprinted() const;
@@ -39,13 +43,17 @@ class AnswerPrinter {
  private:
   struct Place {
     std::size_t line = 0;
+    bool ends_line = true;
     bool answered = false;
-    Verdict verdict = Verdict::saved;
-    Token token;  // Its instant is the stamp.
+    std::optional<Verdict> verdict;  // Once it is answered, it has none only if it is spooled.
+    Token token;                     // Its instant is the stamp.
     std::string error;
+
+    int gravity() const;
   };
 
   static void append_answer(const Place& place, std::string& out);
+  Place* unanswered(std::uint64_t ticket);
   bool can_print() const { return !places_.empty() && places_.front().answered; }
   void print_until_closed();
 

@@ -1,17 +1,20 @@
 #include "write/line_writer.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
 #include <future>
+#include <thread>
 #include <unordered_map>
 
 #include "base/fail.h"
 #include "base/host.h"
 #include "formats/recording.h"
 #include "runtime/clock.h"
+#include "runtime/monitoring/log.h"
 #include "text/time_text.h"
 #include "write/answer_printer.h"
 #include "write/registration.h"
@@ -36,6 +39,14 @@ constexpr std::size_t bytes_per_answer = 128;
 // Once a line has had no answer for this long, the cluster is given its patience to answer it.
 constexpr int overdue_ms = 200;
 
+// With a spool that is sooner, since in an outage the answer comes only from asking.
+constexpr int spooled_overdue_ms = 50;
+
+constexpr Duration retry_after = 100ms;
+
+// At ten million a second, they last for two centuries.
+constexpr std::uint64_t tickets_of_a_stream = std::uint64_t{1} << 56;
+
 // P10. Input waits no longer for a cluster that is silent, since live lines may be behind it.
 constexpr Duration silence_max = 100ms;
 
@@ -45,23 +56,71 @@ constexpr int registering_ms = 1;
 // Keys given without a session rank above those that the gateway makes up, which saves look-ups.
 constexpr std::uint32_t default_session = 1;
 
+bool is_stopping(const Lines& lines) { return lines.should_stop && lines.should_stop(); }
+
+// Whether the input is a stream that its sender still has open.
+bool may_get_more(const Lines& lines) {
+  struct stat facts {};
+  if (is_stopping(lines) || fstat(lines.input, &facts) != 0) return false;
+  pollfd ended{lines.input, POLLRDHUP, 0};
+  return (S_ISFIFO(facts.st_mode) || S_ISSOCK(facts.st_mode) || isatty(lines.input) != 0) &&
+         poll(&ended, 1, 0) == 0;
+}
+
+// A writer with a spool that gave up in an outage would end its sender too.
+template <class Attempt>
+std::invoke_result_t<Attempt> outlasting(const GatewayOptions& options, const Lines& lines,
+                                         Attempt attempt) {
+  for (;; std::this_thread::sleep_for(retry_after)) {
+    auto result = attempt();
+    if (result || options.spool.empty()) return result;
+    const auto& [code, message] = result.error();
+    const bool passes = code == ErrorCode::unavailable || code == ErrorCode::overloaded ||
+                        code == ErrorCode::no_space;
+    if (!passes || !may_get_more(lines)) return result;
+    log_event(Level::warning, "write_waits", {{"why", message}});
+  }
+}
+
 class LineWriter {
  public:
-  LineWriter(Gateway& gateway, const GatewayOptions& options, AnswerPrinter& printer)
-      : gateway_(gateway),
-        dataset_(options.dataset),
-        live_unprinted_max_(std::max(unprinted_max, options.buffer_bytes / bytes_per_answer)),
-        printer_(printer) {}
+  LineWriter(SharedGateway& shared, const Lines& lines, std::uint64_t tickets,
+             AnswerPrinter& printer)
+      : shared_(shared),
+        gateway_(shared.gateway()),
+        given_(lines),
+        dataset_(shared.options().dataset),
+        overdue_ms_(shared.has_spool() ? spooled_overdue_ms : overdue_ms),
+        live_unprinted_max_(
+            std::max(unprinted_max, shared.options().buffer_bytes / bytes_per_answer)),
+        printer_(printer),
+        caller_(shared, tickets,
+                [this](const CallersVerdicts& own) { printer_.answer(own, gateway_); }) {}
 
-  Result<> read_all(int input);
+  Result<> read_all();
+
+  // Waits until each record that has been appended is answered, by its verdict or as spooled.
+  Result<> settle() { return settle(std::exchange(unsettled_, {})); }
+
+  // The same, and ends the gateway. `read` is what `read_all` gave.
+  Result<> finish(const Result<>& read);
 
  private:
-  Result<bool> wait_for_input(int input);
+  template <class Attempt>
+  auto persist(Attempt attempt) const {
+    return outlasting(shared_.options(), given_, attempt);
+  }
+
+  Result<> settle(const std::vector<std::uint64_t>& tickets);
+  Result<bool> wait_for_input();
   Result<> wait_for_room();
   Result<> watch_answers();
-  Result<std::size_t> read_some(int input);
+  Result<std::size_t> read_some();
   void cut_lines(std::size_t fresh_from);
   void take_line(std::string_view text);
+  void take_point(std::string_view text, Duration precision);
+  void take(InputLine line);
+  void refuse_line(const std::string& why) { printer_.refuse(printer_.expect(line_number_), why); }
   Result<> advance();
   Result<> append_all();
   bool has_registered() const;
@@ -71,13 +130,19 @@ class LineWriter {
   Result<> append(const std::vector<InputLine>& lines);
   Result<Offer> offer_of(const InputLine& line, const Dataset& dataset);
 
+  SharedGateway& shared_;
   Gateway& gateway_;
+  const Lines& given_;
   std::string dataset_;
+  int overdue_ms_;
   std::size_t live_unprinted_max_;
   bool is_live_ = false;
   std::size_t wait_at_ = unprinted_max;
   std::optional<std::uint64_t> stalled_at_;  // So many answers were out when they stopped coming.
   AnswerPrinter& printer_;
+  SharedGateway::Caller caller_;
+  // With a spool: the tickets of appended records that may still lack answers.
+  std::vector<std::uint64_t> unsettled_;
   std::string chunk_ = std::string(read_size, '\0');
   std::string buffer_;
   bool overlong_ = false;  // The start of the line in `buffer_` has been thrown away.
@@ -94,14 +159,21 @@ class LineWriter {
   std::future<Result<Registration>> registering_;
 };
 
-Result<> LineWriter::read_all(int input) {
+Result<> LineWriter::read_all() {
   for (bool ended = false; !ended;) {
-    if (TRY(wait_for_input(input))) {
+    // What its sender has put in the pipe by now is still taken.
+    const bool stops = is_stopping(given_);
+    if (TRY(wait_for_input())) {
       const std::size_t before = buffer_.size();
-      ended = TRY(read_some(input)) == 0;
+      ended = TRY(read_some()) == 0;
       if (ended) buffer_ += '\n';
       cut_lines(before);
     }
+    if (stops && !buffer_.empty()) {
+      ++line_number_;
+      refuse_line("it had not ended when the writer was stopped");
+    }
+    ended = ended || stops;
     TRY(advance());
     TRY(wait_for_room());
   }
@@ -109,12 +181,28 @@ Result<> LineWriter::read_all(int input) {
   return flushing_.valid() ? flushing_.get() : Result<>{};
 }
 
+Result<> LineWriter::settle(const std::vector<std::uint64_t>& tickets) {
+  TRY(persist([this] { return caller_.settle(); }));
+  printer_.answer_spooled(tickets);
+  return {};
+}
+
+// With a spool, `Gateway::finish` waits only a second. So a cluster that is making progress is
+// first given what is left, or the end of a long input would have to wait for another run.
+Result<> LineWriter::finish(const Result<>& read) {
+  if (!shared_.has_spool() && !read && gateway_.status().pending > 0) return {};
+  if (shared_.has_spool() && read && !is_stopping(given_)) std::ignore = gateway_.flush();
+  TRY(gateway_.finish());
+  printer_.answer_spooled(unsettled_);
+  return {};
+}
+
 Result<> LineWriter::wait_for_room() {
   const std::size_t unprinted = printer_.unprinted();
   if (unprinted < unprinted_max) return {};
   if (unprinted >= live_unprinted_max_ || gateway_.catalog()->find(dataset_)->archive) {
     TRY(append_all());
-    TRY(gateway_.flush());
+    TRY(settle());
     printer_.drain();
     wait_at_ = unprinted_max;
   } else if (!is_live_ && unprinted >= wait_at_ && printer_.expected() - unprinted != stalled_at_) {
@@ -125,15 +213,16 @@ Result<> LineWriter::wait_for_room() {
   return {};
 }
 
-// False if a registration ends first.
-Result<bool> LineWriter::wait_for_input(int input) {
-  pollfd waiting{input, POLLIN, 0};
-  while (!has_registered()) {
+// False if a registration ends first, or it is to stop.
+Result<bool> LineWriter::wait_for_input() {
+  pollfd waiting{given_.input, POLLIN, 0};
+  while (!has_registered() && !is_stopping(given_)) {
     TRY(watch_answers());
-    const int idle_ms = printer_.unprinted() > 0 || flushing_.valid() ? overdue_ms : -1;
+    const bool looks_again = printer_.unprinted() > 0 || flushing_.valid() || given_.should_stop;
+    const int idle_ms = looks_again ? overdue_ms_ : -1;
     if (poll(&waiting, 1, registering_.valid() ? registering_ms : idle_ms) > 0) return true;
   }
-  return false;
+  return is_stopping(given_) && poll(&waiting, 1, 0) > 0;
 }
 
 // Fails once the cluster has made no progress for its patience, whether or not lines keep coming.
@@ -143,18 +232,21 @@ Result<> LineWriter::watch_answers() {
   }
   const Uptime now = steady_now();
   if (flushing_.valid() || now < next_watch_) return {};
-  next_watch_ = now + std::chrono::milliseconds(overdue_ms);
+  next_watch_ = now + std::chrono::milliseconds(overdue_ms_);
   const std::uint64_t printed = printer_.expected() - printer_.unprinted();
+  std::erase_if(unsettled_, [&](std::uint64_t ticket) { return ticket < printed; });
   if (printed < std::exchange(expected_at_watch_, printer_.expected())) {
-    flushing_ = std::async(std::launch::async, [this] { return gateway_.flush(); });
+    flushing_ = std::async(std::launch::async, [this, tickets = std::exchange(unsettled_, {})] {
+      return settle(tickets);
+    });
   }
   return {};
 }
 
-Result<std::size_t> LineWriter::read_some(int input) {
+Result<std::size_t> LineWriter::read_some() {
   ssize_t count = 0;
   do {
-    count = read(input, chunk_.data(), chunk_.size());
+    count = read(given_.input, chunk_.data(), chunk_.size());
   } while (count < 0 && errno == EINTR);
   if (count < 0) return fail(ErrorCode::failed, "cannot read the input: {}", std::strerror(errno));
   buffer_.append(chunk_, 0, static_cast<std::size_t>(count));
@@ -177,16 +269,38 @@ void LineWriter::cut_lines(std::size_t fresh_from) {
 
 void LineWriter::take_line(std::string_view text) {
   ++line_number_;
-  if (std::exchange(overlong_, false)) {
-    return printer_.refuse(printer_.expect(line_number_),
-                           fmt::format("it is longer than {} MiB", line_size_max >> 20U));
-  }
+  if (std::exchange(overlong_, false))
+    return refuse_line(fmt::format("it is longer than {} MiB", line_size_max >> 20U));
+  if (given_.precision) return take_point(text, *given_.precision);
   if (text.find_first_not_of(" \t\r") == std::string_view::npos) return;
-  const std::uint64_t ticket = printer_.expect(line_number_);
   Result<JsonRecord> record = parse_json_record(text);
-  if (!record) return printer_.refuse(ticket, record.error().message);
-  if (!is_live_ && record->time) is_live_ = *record->time > wall_now() - present_within;
-  lines_.push_back({ticket, std::move(*record)});
+  if (!record) return refuse_line(record.error().message);
+  take({printer_.expect(line_number_), std::move(*record)});
+}
+
+void LineWriter::take_point(std::string_view text, Duration precision) {
+  Bytes bytes;
+  PointParser parser(text, precision, bytes);
+  if (!parser.find_point()) return;
+  Point point;
+  if (const char* mistake = parser.read(point)) return refuse_line(mistake);
+  Result<Series> parsed = parse_series(point.series);
+  if (!parsed) return refuse_line(parsed.error().message);
+  const auto series = std::make_shared<const Series>(std::move(*parsed));
+  for (const Point::Value& value : point.values) {
+    const ByteSpan own = ByteSpan(bytes).subspan(value.offset, value.field.size);
+    take({printer_.expect(line_number_, &value == &point.values.back()),
+          {.sensor = series->sensor_name(value.key),
+           .time = point.time,
+           .session = 0,
+           .seq = point.time ? std::optional(seq_at(*point.time)) : std::nullopt},
+          FieldValue{series, value.field, {own.begin(), own.end()}}});
+  }
+}
+
+void LineWriter::take(InputLine line) {
+  if (!is_live_ && line.record.time) is_live_ = *line.record.time > wall_now() - present_within;
+  lines_.push_back(std::move(line));
 }
 
 Result<> LineWriter::advance() {
@@ -244,7 +358,8 @@ Result<> LineWriter::take_on_sensors() {
   if (const GatewayStatus status = gateway_.status(); status.stopped && status.trouble)
     return fail(*status.trouble);
   registering_ = std::async(std::launch::async, [this, lines = std::move(of_new_sensors)] {
-    return register_sensors(gateway_, dataset_, lines);
+    return persist(
+        [&] { return register_sensors(gateway_, dataset_, given_.sensor_class, lines); });
   });
   return {};
 }
@@ -272,7 +387,7 @@ Result<Offer> LineWriter::offer_of(const InputLine& line, const Dataset& dataset
                 "it is flagged leap_second, but its time is not at a month's end");
   }
   const std::size_t start = values_.size();
-  const Result<> packed = pack_values(record, dataset.find(id)->schema->channels, values_);
+  const Result<> packed = line.pack(dataset.find(id)->schema->channels, values_);
   if (!packed) {
     values_.resize(start);
     return fail(packed.error());
@@ -304,24 +419,24 @@ Result<> LineWriter::append(const std::vector<InputLine>& lines) {
     start += offer.values.size();
     offer.stamp_offset = formats::stamp_for(offer.time, offer.flags) - as_instant(offer.time);
   }
-  return offers.empty() ? Result<>{} : gateway_.append(offers);
+  const std::size_t unsettled_before = unsettled_.size();
+  if (shared_.has_spool())
+    std::ranges::transform(offers, std::back_inserter(unsettled_), &Offer::ticket);
+  Result<> appended = persist([&] { return caller_.append(offers); });
+  if (!appended) unsettled_.resize(unsettled_before);
+  return appended;
 }
 
-}  // namespace
-
-Result<> write_lines(const std::string& cluster_file, GatewayOptions options, int input,
-                     std::FILE* output) {
-  AnswerPrinter printer(output);
-  const Gateway* explainer = nullptr;
-  options.on_verdicts = [&](const Verdicts& verdicts) { printer.answer(verdicts, *explainer); };
-  std::unique_ptr<Gateway> gateway = TRY(Gateway::open(cluster_file, options));
-  explainer = gateway.get();
-  Result<> written = LineWriter(*gateway, options, printer).read_all(input);
-  if (written || gateway->status().pending == 0) {
-    const Result<> finished = gateway->finish();
-    if (written) written = finished;
+// `end` is given the writer once it has read the input, and what came of that.
+Result<> answer_lines(SharedGateway& shared, const Lines& lines, std::uint64_t tickets,
+                      const std::function<Result<>(LineWriter&, const Result<>&)>& end) {
+  AnswerPrinter printer(lines.output);
+  Result<> written;
+  {
+    LineWriter writer(shared, lines, tickets, printer);
+    written = writer.read_all();
+    if (Result<> ended = end(writer, written); written) written = std::move(ended);
   }
-  gateway.reset();
   printer.close();
   if (const auto line = printer.first_unanswered_line(); line && !written) {
     written.error().message += fmt::format(
@@ -330,6 +445,21 @@ Result<> write_lines(const std::string& cluster_file, GatewayOptions options, in
   if (!written || printer.rejected() == 0) return written;
   return fail(ErrorCode::rejected, "{} of {} records were not saved; their answers say why",
               printer.rejected(), printer.expected());
+}
+
+}  // namespace
+
+Result<> write_lines(const std::string& cluster_file, const GatewayOptions& options,
+                     const Lines& lines) {
+  const std::unique_ptr<SharedGateway> own =
+      TRY(outlasting(options, lines, [&] { return SharedGateway::open(cluster_file, options); }));
+  return answer_lines(*own, lines, tickets_of_a_stream, &LineWriter::finish);
+}
+
+Result<> write_lines(SharedGateway& shared, const Lines& lines, std::size_t size) {
+  return answer_lines(shared, lines, size + 1, [](LineWriter& writer, const Result<>& read) {
+    return read ? writer.settle() : Result<>();
+  });
 }
 
 }  // namespace freezeframe

@@ -30,11 +30,26 @@ Result<> declare(Gateway& gateway, const std::vector<SensorSpec>& specs, Registr
 
 }  // namespace
 
+Result<SensorSpec> InputLine::spec() const {
+  return field ? spec_of(record.sensor, *field->series, field->field) : spec_of(record);
+}
+
+Result<> InputLine::pack(const std::vector<Channel>& channels, Bytes& out) const {
+  if (!field) return pack_values(record, channels, out);
+  if (!fits(field->field, channels)) return fail(misfit(field->field, record.sensor, channels));
+  const std::size_t end = out.size() + channels[0].field.size;
+  out.insert(out.end(), field->bytes.begin(), field->bytes.end());
+  out.resize(end);
+  return {};
+}
+
 Result<Registration> register_sensors(Gateway& gateway, const std::string& dataset,
+                                      const std::string& sensor_class,
                                       const std::vector<InputLine>& lines) {
   // Somebody may just have registered a sensor, with other types than its record would give it.
   const CatalogPtr catalog = TRY(gateway.fetch_catalog());
   const Dataset& registered = *catalog->find(dataset);
+  if (!sensor_class.empty()) TRY(registered.lateness_of_class(sensor_class));
   Registration done;
   std::vector<SensorId> known;
   std::vector<SensorSpec> specs;
@@ -56,11 +71,11 @@ Result<Registration> register_sensors(Gateway& gateway, const std::string& datas
           fmt::format("the name '{}' is that of the sensor '{}' with stray spaces", name, bare));
       continue;
     }
-    Result<SensorSpec> spec = spec_of(line.record);
+    Result<SensorSpec> spec = line.spec();
     scratch.clear();
-    const Result<> fits =
-        spec ? pack_values(line.record, spec->channels, scratch) : fail(spec.error());
+    const Result<> fits = spec ? line.pack(spec->channels, scratch) : fail(spec.error());
     if (fits) {
+      if (registered.find(name) == nullptr) spec->sensor_class = sensor_class;
       specs.push_back(std::move(*spec));
       listed.insert(name);
     } else {

@@ -72,8 +72,9 @@ def save(cluster: Cluster, sensor: str, value: object = 1, **fields: object) -> 
 class Script:
     """A `write` that stays running."""
 
-    def __init__(self, cluster: Cluster, *args: object, **options: Any) -> None:
-        self.process = cluster.spawn("write", "--wait", "60s", *args, **options)
+    def __init__(self, cluster: Cluster, *args: object, wait: str = "60s",
+                 **options: Any) -> None:
+        self.process = cluster.spawn("write", "--wait", wait, *args, **options)
 
     def send(self, one: Record) -> None:
         print(json.dumps(one), file=self.process.stdin, flush=True)

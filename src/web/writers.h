@@ -1,0 +1,44 @@
+// The gateways that `serve` keeps open: one for each dataset that it has written.
+#pragma once
+
+#include <future>
+
+#include "admin/admin.h"
+#include "write/point_writer.h"
+
+namespace freezeframe::web {
+
+// Thread-safe.
+class Writers {
+ public:
+  // The slot and spool are for every dataset, and the class only for the one that is named.
+  Writers(std::string cluster_file, GatewayOptions options)
+      : cluster_file_(std::move(cluster_file)), options_(std::move(options)) {}
+
+  bool has_spool() const { return !options_.spool.empty(); }
+  GatewayOptions options_for(const std::string& dataset) const;
+
+  Result<std::shared_ptr<PointWriter>> of(const std::string& dataset);
+
+  // Opens those that earlier runs had, so that their spools are sent though no request comes. False
+  // if some must wait for the cluster.
+  bool resume(Admin& admin);
+
+  // Leaves in the spool what has no verdict. Later requests fail.
+  Result<> finish();
+
+ private:
+  using Opened = Result<std::shared_ptr<PointWriter>>;
+  using Opening = std::shared_ptr<const std::shared_future<Opened>>;
+
+  Opening find_or_open(const std::string& dataset);
+  void forget(const std::string& dataset, const Opening& opening);
+
+  const std::string cluster_file_;
+  const GatewayOptions options_;
+  std::mutex mutex_;
+  std::map<std::string, Opening> by_dataset_;
+  bool is_finished_ = false;
+};
+
+}  // namespace freezeframe::web

@@ -1,0 +1,260 @@
+#include "write/line_protocol.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <charconv>
+#include <cmath>
+#include <cstring>
+
+#include "base/bytes.h"
+#include "base/fail.h"
+#include "base/host.h"
+#include "directory/names.h"
+
+namespace freezeframe {
+namespace {
+
+constexpr std::size_t string_size_max = 64 << 10;
+
+// A channel's size never changes, so a new one has room for twice its first string, and for this.
+constexpr std::uint32_t text_channel_size_min = 256;
+
+// Every byte of a name may have been escaped.
+constexpr std::size_t escaped_size_max = 2 * directory::text_size_max;
+
+// Well inside the span of instants, which ends in 2116.
+constexpr Duration timestamp_max = std::chrono::years(140);
+
+// The first of `stops` at or after `at` that no backslash escapes, or the end of the line.
+template <char... Stops>
+std::size_t find_unescaped(std::string_view text, std::size_t at) {
+  for (; at < text.size(); ++at) {
+    const char each = text[at];
+    if (each == '\n' || ((each == Stops) || ...)) break;
+    if (each == '\\' && at + 1 < text.size() && text[at + 1] != '\n') ++at;
+  }
+  return at;
+}
+
+// The same for a space. A series is most of a line and seldom has an escape, so this is quicker.
+std::size_t find_end_of_series(std::string_view text, std::size_t at) {
+  const std::string_view line = text.substr(0, text.find('\n', at));
+  const std::string_view to_space = line.substr(0, line.find(' ', at));
+  return to_space.ends_with('\\') ? find_unescaped<' '>(text, at) : to_space.size();
+}
+
+// A backslash before any other character stands for itself.
+std::string unescaped(std::string_view text, std::string_view escapable) {
+  std::string plain;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    if (text[at] == '\\' && at + 1 < text.size() && escapable.find(text[at + 1]) != text.npos) ++at;
+    plain += text[at];
+  }
+  return plain;
+}
+
+std::string unescaped_key(std::string_view text) { return unescaped(text, "\\, ="); }
+
+void append_to_name(std::string& name, std::string_view part) {
+  for (const char each : part) {
+    if (each == '\\' || each == ',' || each == '=' || each == '/') name += '\\';
+    name += each;
+  }
+}
+
+template <class Number>
+std::optional<Number> number_in(std::string_view text) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+std::optional<bool> boolean_in(std::string_view text) {
+  if (text == "t" || text == "T" || text == "true" || text == "True" || text == "TRUE") return true;
+  if (text == "f" || text == "F" || text == "false" || text == "False" || text == "FALSE")
+    return false;
+  return std::nullopt;
+}
+
+template <class Number>
+Field append_number(ChannelType type, Number number, Bytes& bytes) {
+  const auto stored = std::bit_cast<std::array<std::uint8_t, sizeof number>>(number);
+  bytes.insert(bytes.end(), stored.begin(), stored.end());
+  return {type, sizeof number};
+}
+
+}  // namespace
+
+Result<Duration> parse_precision(std::string_view name) {
+  if (name == "ns" || name == "n") return 1ns;
+  if (name == "us" || name == "u") return 1us;
+  if (name == "ms") return 1ms;
+  if (name == "s") return 1s;
+  if (name == "m") return 1min;
+  if (name == "h") return 1h;
+  return fail(ErrorCode::usage, "the precision is ns, us, ms, s, m or h");
+}
+
+void PointParser::skip_spaces() {
+  while (next() == ' ' || next() == '\t' || next() == '\r') ++at_;
+}
+
+bool PointParser::find_point() {
+  for (; at_ < text_.size(); ++at_, ++next_line_) {
+    skip_spaces();
+    if (next() == '#') at_ = std::min(text_.find('\n', at_), text_.size());
+    if (next() != '\n') return true;
+  }
+  return false;
+}
+
+// After a mistake it goes on from the next line, since a quote may have been left open.
+const char* PointParser::read(Point& point) {
+  const std::size_t start = at_;
+  const std::size_t bytes_before = bytes_.size();
+  line_ = next_line_;
+  const char* mistake = read_point(point);
+  if (mistake == nullptr) return nullptr;
+  at_ = std::min(text_.find('\n', start), text_.size());
+  next_line_ = line_;
+  bytes_.resize(bytes_before);
+  return mistake;
+}
+
+const char* PointParser::read_point(Point& point) {
+  const auto take_to = [this](std::size_t end) {
+    const std::size_t start = std::exchange(at_, end);
+    return text_.substr(start, end - start);
+  };
+  point.series = take_to(find_end_of_series(text_, at_));
+  point.values.clear();
+  skip_spaces();
+  if (next() == '\n') return "it has no field";
+  for (;; ++at_) {
+    if (point.values.size() == fields_max) return "it has over 16,384 fields";
+    Point::Value& value = point.values.emplace_back();
+    value.key = take_to(find_unescaped<'=', ',', ' '>(text_, at_));
+    if (value.key.empty() || next() != '=') return "a field is not KEY=VALUE";
+    if (value.key.size() > escaped_size_max) return "a field's key is too long";
+    ++at_;
+    value.offset = static_cast<std::uint32_t>(bytes_.size());
+    if (const char* mistake = next() == '"' ? read_string(value) : read_value(value))
+      return mistake;
+    if (next() != ',') return read_time(point);
+  }
+}
+
+std::string_view PointParser::take_token() {
+  const std::size_t start = at_;
+  for (char each = next(); each != ',' && each != ' ' && each != '\r' && each != '\n';
+       each = next())
+    ++at_;
+  return text_.substr(start, at_ - start);
+}
+
+const char* PointParser::read_value(Point::Value& value) {
+  std::string_view token = take_token();
+  if (token.empty()) return "a field has no value";
+  if (const char suffix = token.back(); suffix == 'i' || suffix == 'u') {
+    token.remove_suffix(1);
+    const std::optional number = number_in<std::int64_t>(token);
+    if (!number || (suffix == 'u' && token.starts_with('-')))
+      return "an integer is malformed, or does not fit a signed one of 64 bits";
+    value.field = append_number(ChannelType::int64, *number, bytes_);
+  } else if (const std::optional number = number_in<double>(token)) {
+    if (!std::isfinite(*number)) return "a float must be finite";
+    value.field = append_number(ChannelType::float64, *number, bytes_);
+  } else if (const std::optional truth = boolean_in(token)) {
+    value.field = append_number<std::uint8_t>(ChannelType::boolean, *truth ? 1 : 0, bytes_);
+  } else {
+    return "a value is not a number, a boolean or a string in double quotes";
+  }
+  return nullptr;
+}
+
+// InfluxDB takes a string with a line break in it, and agents send them.
+const char* PointParser::read_string(Point::Value& value) {
+  const std::size_t start = ++at_;
+  const std::string_view bounded = text_.substr(0, start + 2 * string_size_max + 1);
+  for (; (at_ = find_unescaped<'"'>(bounded, at_)) < bounded.size() && next() == '\n'; ++at_)
+    ++next_line_;
+  const bool is_closed = at_ < bounded.size();
+  const std::string text = is_closed ? unescaped(text_.substr(start, at_++ - start), "\\\"") : "";
+  if (!is_closed || text.size() > string_size_max)
+    return "a string has no closing quote within 64 KiB";
+  if (text.find('\0') != std::string::npos) return "a string has a zero byte";
+  if (next() != ',' && next() != ' ' && next() != '\r' && next() != '\n')
+    return "something follows a string's closing quote";
+  bytes_.insert(bytes_.end(), text.begin(), text.end());
+  value.field = {ChannelType::text, static_cast<std::uint32_t>(text.size())};
+  return nullptr;
+}
+
+const char* PointParser::read_time(Point& point) {
+  point.time.reset();
+  skip_spaces();
+  if (next() == '\n') return nullptr;
+  const std::optional count = number_in<std::int64_t>(take_token());
+  if (!count) return "the timestamp is not a whole number of 64 bits";
+  if (*count < 0 || *count > timestamp_max / precision_)
+    return "the timestamp is not between 1970 and 2109: check the precision";
+  point.time = Instant{*count * precision_};
+  skip_spaces();
+  return next() == '\n' ? nullptr : "something follows the timestamp";
+}
+
+Result<Series> parse_series(std::string_view text) {
+  if (text.size() > escaped_size_max)
+    return fail(ErrorCode::invalid, "its measurement and tags are too long for a sensor's name");
+  std::size_t at = find_unescaped<','>(text, 0);
+  if (at == 0) return fail(ErrorCode::invalid, "it has no measurement");
+  Series series;
+  append_to_name(series.name, unescaped(text.substr(0, at), "\\, "));
+  while (at < text.size()) {
+    const std::size_t start = at + 1;
+    at = find_unescaped<','>(text, start);
+    const std::string_view tag = text.substr(start, at - start);
+    const std::size_t equals = find_unescaped<'='>(tag, 0);
+    if (equals == 0 || equals + 1 >= tag.size() ||
+        find_unescaped<'='>(tag, equals + 1) < tag.size())
+      return fail(ErrorCode::invalid, "a tag is not KEY=VALUE");
+    series.tags.push_back(
+        {unescaped_key(tag.substr(0, equals)), unescaped_key(tag.substr(equals + 1))});
+  }
+  std::ranges::sort(series.tags);
+  if (std::ranges::adjacent_find(series.tags, {}, &Tag::key) != series.tags.end())
+    return fail(ErrorCode::invalid, "a tag is given twice");
+  for (const Tag& tag : series.tags) {
+    append_to_name(series.name += ',', tag.key);
+    append_to_name(series.name += '=', tag.value);
+  }
+  return series;
+}
+
+std::string Series::sensor_name(std::string_view key) const {
+  std::string sensor = name + '/';
+  append_to_name(sensor, unescaped_key(key));
+  return sensor;
+}
+
+Result<SensorSpec> spec_of(std::string sensor, const Series& series, Field first) {
+  if (first.type == ChannelType::text)
+    first.size = std::max(text_channel_size_min, std::bit_ceil(2 * first.size));
+  SensorSpec spec{std::move(sensor), {{"value", first}}, series.tags};
+  TRY(directory::check_sensor(spec));
+  return spec;
+}
+
+Error misfit(Field value, const std::string& sensor, const std::vector<Channel>& channels) {
+  if (fits({value.type, 0}, channels)) {
+    return {ErrorCode::invalid, fmt::format("a string has {} bytes, and {} takes at most {}",
+                                            value.size, sensor, channels[0].field.size)};
+  }
+  return {ErrorCode::invalid,
+          fmt::format("field type conflict: the value's type is {}, but {} has {}",
+                      name_of(value.type), sensor, directory::describe_channels(channels))};
+}
+
+}  // namespace freezeframe

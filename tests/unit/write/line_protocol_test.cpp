@@ -1,0 +1,124 @@
+#include "write/line_protocol.h"
+
+#include <gmock/gmock.h>
+
+#include "base/bytes.h"
+#include "base/host.h"
+#include "base/fail.h"
+#include "wire/counts.h"
+
+namespace freezeframe {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string show_value(const Point::Value& value, const Bytes& bytes) {
+  const std::uint8_t* own = bytes.data() + value.offset;
+  if (value.field.type == ChannelType::float64) return fmt::format("{}", load<double>(own));
+  if (value.field.type == ChannelType::int64) return fmt::format("{}i", load<std::int64_t>(own));
+  if (value.field.type == ChannelType::boolean) return *own != 0 ? "true" : "false";
+  return fmt::format("<{}>", std::string(own, own + value.field.size));
+}
+
+// "LINE: SENSOR VALUE @TIME" for each value, or "LINE: MISTAKE".
+std::vector<std::string> read_points(std::string_view text, Duration precision = 1ns) {
+  Bytes bytes;
+  PointParser parser(text, precision, bytes);
+  std::vector<std::string> shown;
+  for (Point point; parser.find_point();) {
+    const char* mistake = parser.read(point);
+    const Result<Series> series =
+        mistake != nullptr ? fail(ErrorCode::invalid, "{}", mistake) : parse_series(point.series);
+    if (!series) {
+      shown.push_back(fmt::format("{}: {}", parser.line(), series.error().message));
+      continue;
+    }
+    for (const Point::Value& value : point.values) {
+      shown.push_back(fmt::format(
+          "{}: {} {}{}", parser.line(), series->sensor_name(value.key), show_value(value, bytes),
+          point.time ? fmt::format(" @{}", point.time->time_since_epoch().count()) : ""));
+    }
+  }
+  return shown;
+}
+
+TEST(LineProtocol, EachFieldIsASensorWithItsTagsSorted) {
+  EXPECT_THAT(read_points("bus,kv=230,bay=2 v=-1.5e2,n=-3i,u=4u,on=T,s=\"ok\" 7", 1ms),
+              ElementsAre("1: bus,bay=2,kv=230/v -150 @7000000", "1: bus,bay=2,kv=230/n -3i @7000000",
+                          "1: bus,bay=2,kv=230/u 4i @7000000", "1: bus,bay=2,kv=230/on true @7000000",
+                          "1: bus,bay=2,kv=230/s <ok> @7000000"));
+}
+
+TEST(LineProtocol, CommentsBlankLinesAndCarriageReturnsArePassed) {
+  EXPECT_THAT(read_points("# a v=1\n\r\n  a v=1\r\n #\nb  v=.5   9 \r\nc v=FALSE"),
+              ElementsAre("3: a/v 1", "5: b/v 0.5 @9", "6: c/v false"));
+}
+
+TEST(LineProtocol, EscapesAreUndoneAndNamesStayApart) {
+  EXPECT_THAT(read_points(R"(a\ b\,c=d,k\=\ =x\,y\\ f\ \==1)"),
+              ElementsAre(R"(1: a b\,c\=d,k\= =x\,y\\/f \= 1)"));
+  EXPECT_THAT(read_points("a/b c=1\na b/c=1\na\\\\ b=1\na,t=C:\\x v=1"),
+              ElementsAre(R"(1: a\/b/c 1)", R"(2: a/b\/c 1)", R"(3: a\\/b 1)", R"(4: a,t=C:\\x/v 1)"));
+  EXPECT_THAT(parse_series(R"(a,b=x/\ y)").value().tags, ElementsAre(Tag{"b", "x/ y"}));
+}
+
+TEST(LineProtocol, AStringMayHoldAnySeparator) {
+  EXPECT_THAT(read_points("a s=\"x, y=\\\"\\\\ \\n\",e=\"\"\na s=\"one\nb v=2\" 3\nc v=1"),
+              ElementsAre("1: a/s <x, y=\"\\ \\n>", "1: a/e <>", "2: a/s <one\nb v=2> @3", "4: c/v 1"));
+}
+
+TEST(LineProtocol, ABadLineIsNamedAndCostsNoOther) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"a", "no field"},
+      {"a,t=1 ", "no field"},
+      {"a\\ v=1", "no field"},
+      {",t=1 v=1", "no measurement"},
+      {"a,t v=1", "a tag is not"},
+      {"a,t= v=1", "a tag is not"},
+      {"a,=1 v=1", "a tag is not"},
+      {"a, v=1", "a tag is not"},
+      {"a,t=1=2 v=1", "a tag is not"},
+      {"a,t=1,t=2 v=1", "twice"},
+      {"a 5", "a field is not"},
+      {"a v=1, 5", "a field is not"},
+      {"a =1", "a field is not"},
+      {"a w=1,v=", "no value"},
+      {"a v=NaN", "finite"},
+      {"a v=-inf", "finite"},
+      {"a v=1e999", "not a number"},
+      {"a v=0x10", "not a number"},
+      {"a v=tRUE", "not a number"},
+      {"a v=1.5i", "integer"},
+      {"a v=-1u", "integer"},
+      {"a v=9223372036854775808u", "integer"},
+      {"a v=\"open", "no closing quote"},
+      {"a v=\"x\"y", "follows a string"},
+      {"a v=\"" + std::string(65'537, 'x') + "\"", "64 KiB"},
+      {"a v=1 1.5", "timestamp"},
+      {"a v=1 -1", "precision"},
+      {"a v=1 1700000000000", "precision"},
+      {"a v=1 1 2", "follows the timestamp"},
+      {std::string(3000, 'a') + " v=1", "too long"}};
+  for (const auto& [line, why] : cases) {
+    EXPECT_THAT(read_points("x v=1\n" + line + "\ny v=2", 1s),
+                ElementsAre("1: x/v 1", AllOf(testing::StartsWith("2: "), HasSubstr(why)), "3: y/v 2"))
+        << line.substr(0, 50);
+  }
+}
+
+TEST(LineProtocol, AChannelTakesOnlyItsOwnTypeAndHasRoomForLongerStrings) {
+  const auto channels_for = [](Field first) { return spec_of("a/v", {}, first).value().channels; };
+  EXPECT_TRUE(fits({ChannelType::text, 256}, channels_for({ChannelType::text, 0})));
+  EXPECT_FALSE(fits({ChannelType::text, 257}, channels_for({ChannelType::text, 0})));
+  EXPECT_TRUE(fits({ChannelType::text, 1024}, channels_for({ChannelType::text, 300})));
+  EXPECT_FALSE(fits({ChannelType::int64, 8}, channels_for({ChannelType::float64, 8})));
+}
+
+TEST(LineProtocol, APresentTimeGivesAKeyThatPromisesNoOrder) {
+  using namespace std::chrono;
+  EXPECT_TRUE(is_automatic({{}, 0, seq_at(Instant{sys_days{2007y / 1 / 1}.time_since_epoch()})}));
+}
+
+}  // namespace
+}  // namespace freezeframe
