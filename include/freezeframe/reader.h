@@ -88,6 +88,9 @@ struct ReadOptions {
   // ahead during an outage, and checks those sensors later; see journal/a-class-is-its-sensors.md.
   bool own_groups_only = false;
 
+  // For `rejected`, with a `revision`: only what the view with late records has gained since this.
+  std::optional<Instant> logged_after;
+
   bool is_with_late() const { return with_late || revision; }
 };
 

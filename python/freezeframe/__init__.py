@@ -5,6 +5,7 @@
 """
 
 from ._native import version as __version__
+from .changes import Batch, Changes
 from .errors import (
     Denied,
     Error,
@@ -27,8 +28,8 @@ from .table import Table
 from .writer import Receipt, Writer
 
 __all__ = [
-    "Channel", "DataWarning", "Denied", "Error", "Expired", "Extent", "Invalid", "Lost", "Mismatch",
-    "NotFound", "Overloaded", "Picture", "Range", "Receipt", "Rejected", "Report", "Sensor",
-    "SensorList", "Store", "Subscription", "Table", "Unavailable", "Unsafe", "Unstable", "Writer",
-    "__version__", "connect",
+    "Batch", "Changes", "Channel", "DataWarning", "Denied", "Error", "Expired", "Extent", "Invalid",
+    "Lost", "Mismatch", "NotFound", "Overloaded", "Picture", "Range", "Receipt", "Rejected",
+    "Report", "Sensor", "SensorList", "Store", "Subscription", "Table", "Unavailable", "Unsafe",
+    "Unstable", "Writer", "__version__", "connect",
 ]

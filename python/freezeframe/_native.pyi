@@ -182,6 +182,14 @@ class Writer:
     def flush(self, finish: bool) -> None: ...
 
 
+class ChangeFeed:
+    def __init__(
+        self, reader: Reader, start: int | None, cursor: str, to: int | None, follow: bool,
+        with_late: bool, partition: str, options: ReadOptions
+    ) -> None: ...
+    def next(self, taken: list[tuple[Records, Dataset, Buffer, str, int]]) -> None: ...
+
+
 class DoubtsInSeries:
     def news_in(self, at: int, picture: Records, reader: Reader) -> str: ...
 

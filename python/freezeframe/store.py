@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Optional, TypeVar, Union, cast
 
 from . import _native
+from .changes import Changes
 from .errors import Invalid, Lost
 from .forks import OfThisProcess
 from .importing import split_by_sensor
@@ -258,6 +259,30 @@ class Store:
         options = _options(classes, "1s", None, sensors, tags, channels, derive=derive)
         options = options.with_aliases(_aliases(aliases))
         return follow_events(source, self._nanos(after, source, options), _texts(where), options)
+
+    @_following_the_name
+    def changes(
+        self, start: Instant | None = None, *, cursor: str | None = None, to: Instant | None = None,
+        follow: bool = False, with_late: bool = False, partition: str | tuple[int, int] = "0/1",
+        dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
+        channels: Sensors = None, counts: bool = False, classes: Classes = (),
+        aliases: Derive = (), long: bool = False
+    ) -> Changes:
+        """Every record after `start`, or after the batch that gave `cursor`, once, in batches.
+
+        It ends at `to`, or at what is stable now; or if it is to `follow`, never. `with_late` adds
+        each late record when it is logged. `partition` is "K/N" or (K, N), a part of the sensors.
+        """
+        if cursor == "":
+            raise Invalid("the cursor is empty")
+        source = self._source(dataset)
+        options = _options(classes, wait, None, sensors, tags, channels, counts=counts)
+        options = options.with_aliases(_aliases(aliases))
+        first, last = (None if each is None else self._nanos(each, source, options)
+                       for each in (start, to))
+        part = partition if isinstance(partition, str) else "{}/{}".format(*partition)
+        return Changes(_native.ChangeFeed(source.reader, first, cursor or "", last, follow,
+                                          with_late, part, options), long)
 
     @_following_the_name
     def gaps(

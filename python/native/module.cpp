@@ -46,6 +46,7 @@ PYBIND11_MODULE(_native, module) {
   bind_catalog(module);
   bind_import(module);
   bind_reader(module);
+  bind_changes(module);
   bind_notices(module);
   bind_tables(module);
   bind_writer(module);

@@ -115,8 +115,16 @@ Result<std::shared_ptr<Scan>> DatasetReads::scan_logged(RangeQuery range,
   LateQuery query{std::move(range)};
   const DatasetPtr known = dataset();
   if (known->archive) return scan(std::move(query), options);
-  const LateQuery held = revision_query(query.range.to, query.range.sensors);
-  query.awaited = logged_in(TRY(gather(held, terms_of(options)).get()));
+  if (options.logged_after) {
+    if (!options.revision) return fail(ErrorCode::usage, "`logged_after` needs a revision");
+    TRY(check_span(*options.logged_after, *options.revision));
+    query.want = LateQuery::Want::logged_entries;
+    query.logged = {*options.logged_after, *options.revision};
+    for (const GroupId group : known->groups) query.awaited.push_back({group, query.logged.to});
+  } else {
+    const LateQuery held = revision_query(query.range.to, query.range.sensors);
+    query.awaited = logged_in(TRY(gather(held, terms_of(options)).get()));
+  }
   return scan(std::move(query), with_time_to_settle(options, *known));
 }
 

@@ -15,14 +15,16 @@ void flag_as_late(Records& records) {
 }
 
 // The first entries of a range.
-Result<RangePage> late_page(Sources& sources, BatchReader& reader, const RangeQuery& query) {
+Result<RangePage> late_page(Sources& sources, BatchReader& reader, const RangeQuery& query,
+                            Instant logged_after = beginning_of_time) {
   PageBuilder builder(query);
   const LateLog::Scan scan{start_of(query),
                            query.to,
                            query.sensors,
                            query.revision,
                            [&](Instant time) { return builder.has_room_for(time); },
-                           query.file_rows_only};
+                           query.file_rows_only,
+                           logged_after};
   const auto take = [&](const LateEntries& entries, std::span<const std::uint32_t> rows) {
     LateEntries some = entries.only(rows);
     // What is left only for the sake of a picture has expired all the same.
@@ -36,6 +38,24 @@ Result<RangePage> late_page(Sources& sources, BatchReader& reader, const RangeQu
   };
   TRY(LateLog(sources, sources.tree, reader).scan(scan, take));
   return builder.finish();
+}
+
+// An entry is kept for at least as long as the instant at which it was logged.
+Result<RangePage> logged_page(Sources& sources, BatchReader& reader, const LateQuery& query) {
+  const Base& base = sources.tree.base();
+  const auto [after, through] = query.logged;
+  if (base.late.through < base.at())
+    return fail(ErrorCode::overloaded, "it is indexing its late log after an upgrade");
+  if (through > sources.late_frontier)
+    return fail(ErrorCode::unstable, "late records may yet be logged by that instant");
+  if (!base.keeps(after, through) || !common(base.late.incomplete, {query.logged}).empty()) {
+    return fail(ErrorCode::expired,
+                "late records that were logged after @{} are past the retention",
+                after.time_since_epoch().count());
+  }
+  RangeQuery range = query.range;
+  range.revision = through;
+  return late_page(sources, reader, range, after);
 }
 
 std::optional<RangePosition> next_after(const RangePage& page) {
@@ -184,7 +204,9 @@ Result<QueryAnswer> late_notice(Sources& sources, BatchReader& reader, const Lat
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const LateQuery& query) {
-  RangePage page = TRY(late_page(sources, reader, query.range));
+  RangePage page =
+      TRY(query.want == LateQuery::Want::logged_entries ? logged_page(sources, reader, query)
+                                                        : late_page(sources, reader, query.range));
   return RangeAnswer{SharedBytes(encoded(page.records)), next_after(page), std::move(page.reasons)};
 }
 

@@ -47,7 +47,8 @@ const Selection& selection_of(const Query& query) {
 
 LateQuery::Want late_want_of(const Query& query) {
   const auto* late = std::get_if<LateQuery>(&query);
-  return late != nullptr ? late->want : LateQuery::Want::entries;
+  const bool is_notice = late != nullptr && late->want != LateQuery::Want::logged_entries;
+  return is_notice ? late->want : LateQuery::Want::entries;
 }
 
 bool is_of_an_instant(const Query& query) {
@@ -80,8 +81,9 @@ Result<> make_safe(Query& query) {
   TRY(check_thresholds(selection_of(std::as_const(query)), channels_of(query)));
   TRY(check_rivals(query));
   return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
-                               [&](LateQuery& late) {
+                               [&](LateQuery& late) -> Result<> {
                                  late.range.revision.reset();
+                                 TRY(clamp_span(late.logged));
                                  return clamp_range(late.range);
                                },
                                [&](SummaryQuery& summary) -> Result<> {

@@ -114,7 +114,8 @@ Result<> serve_line_protocol(const Request& request, Call& call) {
 
 Result<> serve_ping(Call& call) {
   call.response.status = 204;
-  call.response.headers.emplace_back("X-Influxdb-Version", fmt::format("freezeframe {}", release_version()));
+  call.response.headers.emplace_back("X-Influxdb-Version",
+                                     fmt::format("freezeframe {}", release_version()));
   return {};
 }
 

@@ -29,6 +29,7 @@ constexpr std::array read_routes{
     Route{"/v1/gaps", serve_gaps, Open::to_guests},
     Route{"/v1/watch", serve_watch, Open::to_guests},
     Route{"/v1/late", serve_late, Open::to_guests},
+    Route{"/v1/changes", serve_changes},
     Route{"/v1/digest", serve_digest},
     Route{"/v1/verify", serve_verify},
     Route{"/v1/sensors", serve_sensors, Open::to_guests},

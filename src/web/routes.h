@@ -21,6 +21,9 @@ Result<> serve_gaps(Call& call);
 Result<> serve_digest(Call& call);
 Result<> serve_verify(Call& call);
 
+// changes.cpp
+Result<> serve_changes(Call& call);
+
 // export.cpp
 Result<> serve_export(Call& call);
 

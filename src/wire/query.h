@@ -112,12 +112,15 @@ struct DigestQuery {
 // One page of the rejected records whose base time is in (from, to], among delivered batches.
 // The late log is part of no snapshot: any span may be asked for, and it may gain records later.
 struct LateQuery {
-  // All but the first are notices beside a final answer.
+  // All but the first and the last are notices beside a final answer.
   enum class Want : std::uint8_t {
     entries,
     sensors_in_span,     // Those for which the view with late records has more in (from, to].
     sensors_in_picture,  // Those for which it has another picture at `to`.
     revision,            // One that has every entry so far with a base time up to `to`.
+    // The entries that the view gained in `logged`. Release 0.8.0 takes this for a notice, so it
+    // cannot give all its entries in their place.
+    logged_entries,
   };
 
   // A replica of that group waits until it knows the fate of all that was logged by then.
@@ -129,6 +132,7 @@ struct LateQuery {
   RangeQuery range;
   Want want = Want::entries;
   std::vector<Logged> awaited;
+  Hold logged;
 };
 
 // Aggregates of (from, to], cut into `points` windows.

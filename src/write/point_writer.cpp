@@ -184,6 +184,7 @@ void PointWriter::Body::add(Value value, SensorId sensor, const Schema& schema,
 Result<> PointWriter::Body::adopt_found() {
   if (found_.empty()) return {};
   std::vector<SensorId> sensors;
+  sensors.reserve(found_.size());
   for (const Found& each : found_) sensors.push_back(each.sensor->id);
   std::ranges::sort(sensors);
   sensors.erase(std::unique(sensors.begin(), sensors.end()), sensors.end());

@@ -30,7 +30,7 @@ def stored(cluster: Cluster, start: str, *args: str) -> list[tuple[str, Any]]:
     """All that has a verdict, saved or late, whatever the lateness has been."""
     cluster("dataset", "set", "live", "--lateness", "2ms")
     found = rows(cluster, "range", start, now(), "--with-late", *args)
-    return sorted((each["sensor"], *each["values"].values()) for each in found)
+    return sorted((each["sensor"], each["values"]["value"]) for each in found)
 
 
 @pytest.fixture
@@ -80,20 +80,21 @@ def test_late_values_are_kept_and_counted(site: Site) -> None:
 
 def test_what_is_refused_whole_writes_nothing(site: Site) -> None:
     start = now()
-    for expected, body, target, headers in (
-            (403, "a v=1", V2, {"Origin": "null"}),
-            (403, "a v=1", V2, {"Sec_Fetch_Site": "cross-site"}),
-            (403, "a v=1", V1, {"User_Agent": "Mozilla/5.0 (Windows NT 6.1; Trident/7.0)"}),
-            (403, "a v=1", V1, {"Referer": "http://elsewhere.example/"}),
-            (400, "a v=1", "/write", {}), (400, "a v=1", V2 + "&precision=days", {}),
-            (404, "a v=1", "/write?db=none", {}), (404, "a v=1", V2 + "&class=none", {}),
-            (415, "a v=1", V2, {"Content_Encoding": "br"}),
-            (400, gzip.compress(b"a v=1")[:-3], V2, {"Content_Encoding": "gzip"}),
-            (413, "a v=1", V2, {"Content_Length": str(1 << 30)}),
-            (413, iter([b"#" * (1 << 20)] * 33), V2, {}),
-            (413, gzip.compress(b"a v=1\n" * 200_000) * 4000, V2, {"Content_Encoding": "gzip"}),
-            (413, "a v=1\n" * 1_000_001, V2, {}),
-            (413, "".join(f"a{each} v=1\n" for each in range(100_001)), V2, {})):
+    cases: tuple[tuple[int, Any, str, dict[str, str]], ...] = (
+        (403, "a v=1", V2, {"Origin": "null"}),
+        (403, "a v=1", V2, {"Sec_Fetch_Site": "cross-site"}),
+        (403, "a v=1", V1, {"User_Agent": "Mozilla/5.0 (Windows NT 6.1; Trident/7.0)"}),
+        (403, "a v=1", V1, {"Referer": "http://elsewhere.example/"}),
+        (400, "a v=1", "/write", {}), (400, "a v=1", V2 + "&precision=days", {}),
+        (404, "a v=1", "/write?db=none", {}), (404, "a v=1", V2 + "&class=none", {}),
+        (415, "a v=1", V2, {"Content_Encoding": "br"}),
+        (400, gzip.compress(b"a v=1")[:-3], V2, {"Content_Encoding": "gzip"}),
+        (413, "a v=1", V2, {"Content_Length": str(1 << 30)}),
+        (413, iter([b"#" * (1 << 20)] * 33), V2, {}),
+        (413, gzip.compress(b"a v=1\n" * 200_000) * 4000, V2, {"Content_Encoding": "gzip"}),
+        (413, "a v=1\n" * 1_000_001, V2, {}),
+        (413, "".join(f"a{each} v=1\n" for each in range(100_001)), V2, {}))
+    for expected, body, target, headers in cases:
         code, refusal = post(site, body, target, **headers)
         assert code == expected and refusal["message"], (target, headers, refusal)
     assert site.request("/write?db=live")[0] == 405 and site.request("/ping")[0] == 204

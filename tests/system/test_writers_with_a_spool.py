@@ -242,9 +242,10 @@ def test_python_keeps_what_it_has_flushed(trio: Cluster, tmp_path: Path) -> None
 def test_what_cannot_work_is_refused(trio: Cluster, tmp_path: Path) -> None:
     import_text(trio, "a.csv", "time,v\n2024-01-01T00:00:00Z,1\n", "--dataset", "old",
                 "--keep-open")
-    for command, why in ((["write", "--spool", tmp_path], "needs a slot"),
+    folder = str(tmp_path)
+    for command, why in ((["write", "--spool", folder], "needs a slot"),
                          (["write", "--slot", "a", "--dataset", "old"], "is an archive"),
                          (["write", "--precision", "s"], "--format line"),
                          (["serve", "--slot", "a"], "needs --spool"),
-                         (["serve", "--spool", tmp_path], "--allow-writes")):
+                         (["serve", "--spool", folder], "--allow-writes")):
         assert why in trio(*command, expect=2).stderr

@@ -22,7 +22,9 @@ bool is_wanted(const LateEntries& entries, std::size_t row, const LateLog::Scan&
   const Instant time = entries.records.stamp[row];
   return time > scan.after && time <= scan.through &&
          selects(scan.sensors, entries.records.sensor[row]) &&
-         (!scan.revision || (entries.shows(row) && entries.logged[row] <= *scan.revision));
+         (!scan.revision ||
+          (entries.shows(row) && entries.logged[row] <= *scan.revision &&
+           (entries.logged[row] > scan.logged_after || scan.logged_after == beginning_of_time)));
 }
 
 Result<> take_wanted(const LateEntries& entries, const LateLog::Scan& scan,
@@ -297,6 +299,7 @@ Result<> LateLog::scan_parts(const Scan& scan, const Take& take) {
   std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.times.least; });
   for (const Part& part : parts) {
     if (!scan.wants(part.times.least)) break;
+    if (part.last_logged() < scan.logged_after) continue;
     if (!reader_.may_block()) return would_block();
     if (scan.revision && scan.sensors) {
       const auto outline = TRY(outline_of(part));

@@ -41,7 +41,8 @@ class LateLog {
     Revision revision;
     // Whether an entry with this base time is still of use. Parts are read in order of their least.
     std::function<bool(Instant)> wants = [](Instant) { return true; };
-    bool skips_parts_without_rows = false;  // Those to which no file has added any.
+    bool skips_parts_without_rows = false;     // Those to which no file has added any.
+    Instant logged_after = beginning_of_time;  // With a revision: only what was logged since.
   };
   Result<> scan(const Scan& scan, const Take& take);
 
@@ -72,6 +73,10 @@ class LateLog {
     TimeSpan times;
     const LateRef* file = nullptr;
     const Section* section = nullptr;
+
+    Instant last_logged() const {
+      return file != nullptr ? file->logged.greatest : section->members().back().logged;
+    }
   };
   class LatestSearch;
 

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/bytes.h"
-#include "base/host.h"
 #include "base/fail.h"
+#include "base/host.h"
 #include "wire/counts.h"
 
 namespace freezeframe {
@@ -44,10 +44,11 @@ std::vector<std::string> read_points(std::string_view text, Duration precision =
 }
 
 TEST(LineProtocol, EachFieldIsASensorWithItsTagsSorted) {
-  EXPECT_THAT(read_points("bus,kv=230,bay=2 v=-1.5e2,n=-3i,u=4u,on=T,s=\"ok\" 7", 1ms),
-              ElementsAre("1: bus,bay=2,kv=230/v -150 @7000000", "1: bus,bay=2,kv=230/n -3i @7000000",
-                          "1: bus,bay=2,kv=230/u 4i @7000000", "1: bus,bay=2,kv=230/on true @7000000",
-                          "1: bus,bay=2,kv=230/s <ok> @7000000"));
+  EXPECT_THAT(
+      read_points("bus,kv=230,bay=2 v=-1.5e2,n=-3i,u=4u,on=T,s=\"ok\" 7", 1ms),
+      ElementsAre("1: bus,bay=2,kv=230/v -150 @7000000", "1: bus,bay=2,kv=230/n -3i @7000000",
+                  "1: bus,bay=2,kv=230/u 4i @7000000", "1: bus,bay=2,kv=230/on true @7000000",
+                  "1: bus,bay=2,kv=230/s <ok> @7000000"));
 }
 
 TEST(LineProtocol, CommentsBlankLinesAndCarriageReturnsArePassed) {
@@ -58,14 +59,16 @@ TEST(LineProtocol, CommentsBlankLinesAndCarriageReturnsArePassed) {
 TEST(LineProtocol, EscapesAreUndoneAndNamesStayApart) {
   EXPECT_THAT(read_points(R"(a\ b\,c=d,k\=\ =x\,y\\ f\ \==1)"),
               ElementsAre(R"(1: a b\,c\=d,k\= =x\,y\\/f \= 1)"));
-  EXPECT_THAT(read_points("a/b c=1\na b/c=1\na\\\\ b=1\na,t=C:\\x v=1"),
-              ElementsAre(R"(1: a\/b/c 1)", R"(2: a/b\/c 1)", R"(3: a\\/b 1)", R"(4: a,t=C:\\x/v 1)"));
+  EXPECT_THAT(
+      read_points("a/b c=1\na b/c=1\na\\\\ b=1\na,t=C:\\x v=1"),
+      ElementsAre(R"(1: a\/b/c 1)", R"(2: a/b\/c 1)", R"(3: a\\/b 1)", R"(4: a,t=C:\\x/v 1)"));
   EXPECT_THAT(parse_series(R"(a,b=x/\ y)").value().tags, ElementsAre(Tag{"b", "x/ y"}));
 }
 
 TEST(LineProtocol, AStringMayHoldAnySeparator) {
-  EXPECT_THAT(read_points("a s=\"x, y=\\\"\\\\ \\n\",e=\"\"\na s=\"one\nb v=2\" 3\nc v=1"),
-              ElementsAre("1: a/s <x, y=\"\\ \\n>", "1: a/e <>", "2: a/s <one\nb v=2> @3", "4: c/v 1"));
+  EXPECT_THAT(
+      read_points("a s=\"x, y=\\\"\\\\ \\n\",e=\"\"\na s=\"one\nb v=2\" 3\nc v=1"),
+      ElementsAre("1: a/s <x, y=\"\\ \\n>", "1: a/e <>", "2: a/s <one\nb v=2> @3", "4: c/v 1"));
 }
 
 TEST(LineProtocol, ABadLineIsNamedAndCostsNoOther) {
@@ -101,8 +104,9 @@ TEST(LineProtocol, ABadLineIsNamedAndCostsNoOther) {
       {"a v=1 1 2", "follows the timestamp"},
       {std::string(3000, 'a') + " v=1", "too long"}};
   for (const auto& [line, why] : cases) {
-    EXPECT_THAT(read_points("x v=1\n" + line + "\ny v=2", 1s),
-                ElementsAre("1: x/v 1", AllOf(testing::StartsWith("2: "), HasSubstr(why)), "3: y/v 2"))
+    EXPECT_THAT(
+        read_points("x v=1\n" + line + "\ny v=2", 1s),
+        ElementsAre("1: x/v 1", AllOf(testing::StartsWith("2: "), HasSubstr(why)), "3: y/v 2"))
         << line.substr(0, 50);
   }
 }
