@@ -13,6 +13,7 @@ class Delivery {
 
   void on_row(const Row& row);
   void on_ack_times(const AckTimes& times) { pace_.on_ack_times(times); }
+  void on_hello(NodeId from, const Hello& hello) { pace_.on_hello(from, hello); }
   Duration patience() const { return pace_.patience(); }
 
   // Brings this replica's row up to date with the store, and its epoch with the vote.

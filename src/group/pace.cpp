@@ -169,7 +169,19 @@ bool Pace::has_proved_itself(NodeId node, const Row& mine) const {
   // One that is further off than the time between batches never has the latest.
   const bool keeps_up = !runner.behind_since || (state_.spans_sites() && runner.kept_pace &&
                                                  behind_for(runner) < state_.allowance());
-  return row != nullptr && row->epoch == mine.epoch && keeps_up && !is_penalised(runner);
+  // Or the two would take each other for stragglers at once.
+  const auto is_cut_off_from = [&](NodeId member) {
+    const auto other = runners_.find(member);
+    return contains(runner.unheard, member) ||
+           (other != runners_.end() && contains(other->second.unheard, node));
+  };
+  return row != nullptr && row->epoch == mine.epoch && keeps_up && !is_penalised(runner) &&
+         std::ranges::none_of(mine.epoch.view.members, is_cut_off_from);
+}
+
+void Pace::on_hello(NodeId from, const Hello& hello) {
+  if (const auto found = runners_.find(from); found != runners_.end())
+    found->second.unheard = hello.unheard;
 }
 
 // Only a member chooses, and every majority has one. A learner may be working through a backlog of

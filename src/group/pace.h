@@ -28,6 +28,7 @@ class Pace {
 
   void on_ack_times(const AckTimes& times);
   void on_evicted(NodeId node);
+  void on_hello(NodeId from, const Hello& hello);
 
   // How long a healthy replica may trail a majority, on this group's network and disks.
   Duration patience() const { return 2 * usual_ack_time_ + state_.allowance(); }
@@ -51,6 +52,7 @@ class Pace {
     Duration suspicions_fade{};
     Duration penalty_ends = -1h;
     bool barred = false;  // Its penalty has passed the limit since the last review.
+    Nodes unheard;        // As in its last Hello.
   };
 
   const Row* row_of(NodeId node) const;

@@ -290,6 +290,7 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                    clock_.on_hello(from, hello);
                    peers_.on_hello(from, hello, now);
                    silence_.on_hello(hello);
+                   delivery_.on_hello(from, hello);
                    vouching_.on_hello(from, hello);
                    proposer_.review_soon();
                  },
