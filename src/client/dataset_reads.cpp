@@ -174,7 +174,8 @@ Result<DatasetPtr> DatasetReads::dataset_with(std::span<const SensorId> sensors)
   const std::uint64_t heard = labels_heard();
   for (unsigned fetches = 0;; ++fetches) {
     DatasetPtr known = dataset();
-    if (sensors.empty() || (known->find(sensors.back()) && known->knows_labels(heard, sensors))) {
+    if (sensors.empty() || (known->find(sensors.back()) && known->knows_labels(heard, sensors) &&
+                            !lacks_a_loss(*known, gatherer))) {
       return known;
     }
     if (fetches == fetches_max) return catalog_too_old();
@@ -204,7 +205,8 @@ void DatasetReads::read_without_retired(PictureQuery query, const ReadTerms& ter
   query.omissions = omissions_.at(known, query.at);
   read_picture(query, terms, shown, [=, this, done = std::move(done)](Result<Picture> picture) {
     const auto heard = gatherer.update([](Placement& map) { return map.omissions_version(); });
-    if (!picture || knows_labels_in(terms.classes.names, *known, heard))
+    if (!picture ||
+        (knows_labels_in(terms.classes.names, *known, heard) && !lacks_a_loss(*known, gatherer)))
       return done(std::move(picture));
     if (fetches == fetches_max) return done(catalog_too_old());
     loops.refresh_within(
@@ -216,6 +218,14 @@ void DatasetReads::read_at(Instant at, const ReadOptions& options, bool with_ret
                            Done<Picture> done) {
   ReadTerms terms = terms_of(options);
   terms.classes.with_departed = with_retired;
+  // Which sensors a class has, and which have left the pictures, are labels too.
+  if (!options.sensors && options.filter.takes_all()) {
+    done = [this, use = LabelsUse{names_of(at, options)}, classes = options.classes,
+            done = std::move(done)](Result<Picture> picture) {
+      const Result<> kept = picture ? use.check_classes(*dataset(), classes) : Result<>();
+      done(kept ? std::move(picture) : fail(kept.error()));
+    };
+  }
   with_retired = with_retired || options.sensors || !options.filter.takes_all();
   cover(at, options, terms,
         [this, at, terms, shown = options.revision, with_retired,

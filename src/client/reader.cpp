@@ -414,6 +414,8 @@ Result<CatalogView> Reader::catalog_at(Instant at, const ReadOptions& options) {
 Result<std::shared_ptr<const Dataset>> Reader::dataset_of(const Picture& picture,
                                                           const ReadOptions& options) {
   const DatasetPtr latest = TRY(impl_->dataset_with(picture.records->sensor));
+  TRY(reads::LabelsUse{reads::names_of(picture.at, options)}.check_sensors(
+      *latest, picture.records->sensor));
   if (options.derive.empty()) return impl_->shown(latest, picture.at, options);
   // The picture was read, so any sensor that does not fit is not in it.
   return TRY(impl_->derived.view_of(TRY(impl_->choose_known(options, picture.at, SensorId{0})),

@@ -125,6 +125,9 @@ Result<> Editor::may_give_ids(const Change& change) const {
     if (dataset == nullptr || dataset->state != Dataset::State::open) return {};
     std::optional<GroupId> unheard = losses.unheard_of(*dataset);
     if (!unheard) unheard = losses.lost_group(*dataset);
+    // The stand-ins of lost sensors must not come before their span is given up.
+    if (!unheard && has_unlisted_sensors(*dataset, losses.sensors_shown(*dataset)))
+      unheard = dataset->groups.front();
     if (!unheard) return {};
     return fail(
         ErrorCode::unavailable,
@@ -202,7 +205,7 @@ Result<> Editor::check_tied_groups(Request& request, const Edits& edits) {
     return fail(
         ErrorCode::unavailable,
         "nothing was changed: {} has not answered since the directory's writer started, and "
-        "may know of a change of class that the directory has lost; see `freezeframe status`",
+        "may know of a change of labels that the directory has lost; see `freezeframe status`",
         describe_group(*silent));
   }
   return fail(ErrorCode::unavailable,
@@ -237,7 +240,7 @@ Result<> Editor::make_change(Request& request, Now now) {
   }
   if (!is_one_of<RestoreEntry>(change)) {
     TRY(check_tied_groups(request, entry.edits));
-    TRY(reconciler_.lost_moves().check_hide_none(catalog_, entry.edits));
+    TRY(reconciler_.label_losses().check_hide_none(catalog_, entry.edits));
   }
   if (const auto* note = std::get_if<NoteRecovery>(&change)) entry.recovered = note->groups;
   if (const auto* note = std::get_if<NoteCredentials>(&change)) {

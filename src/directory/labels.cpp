@@ -127,6 +127,15 @@ std::set<GroupId> anchors_of(const Dataset& dataset, const Sensor& sensor) {
   return anchors;
 }
 
+// The step in which the group took that version. Release 0.8.0 notes none, and then a config that
+// is later only has a later bound.
+LabelsStep step_with(std::uint64_t version, const Config& config) {
+  const auto step =
+      std::ranges::lower_bound(config.labels_steps, version, {}, &LabelsStep::version);
+  if (step != config.labels_steps.end()) return *step;
+  return {config.settings.labels_version, config.bound, config.bound, end_of_time};
+}
+
 // The latest instant that any of the sensor's classes may have answered without telling of the
 // change. Empty until they have all heard of it.
 std::optional<Instant> bound_of_classes(const Dataset& dataset, const LabelChange& change,
@@ -137,7 +146,7 @@ std::optional<Instant> bound_of_classes(const Dataset& dataset, const LabelChang
     if (shown == anchors.end() || shown->second->settings.labels_version <
                                       std::min(change.version, dataset.labels_version(anchor)))
       return std::nullopt;
-    bound = std::max(bound, shown->second->bound);
+    bound = std::max(bound, step_with(change.version, *shown->second).bound);
   }
   return bound;
 }
@@ -280,20 +289,25 @@ std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const Repl
                                const std::map<GroupId, const Config*>& anchors) {
   // Its bound may be from before an outage, and the next client will give it the time.
   if (replica.awaits_time && !replica.clocks_in_doubt) return std::nullopt;
-  const Instant bound = replica.config->bound;
-  LabelsKnown known{group, replica.config->settings.labels_version, bound,
-                    replica.awaits_time ? bound : replica.clock};
-  for (const std::size_t place : dataset.unfixed_changes) {
-    const LabelChange& change = dataset.label_changes[place];
-    if (!is_known(dataset, change, known)) continue;
-    const std::optional<Instant> of_classes = bound_of_classes(dataset, change, anchors);
-    if (!of_classes) known.version = change.version - 1;
-    known.bound = std::max(known.bound, of_classes.value_or(bound));
-  }
-  const bool any = std::ranges::any_of(dataset.unfixed_changes, [&](std::size_t place) {
+  LabelsKnown known{group, replica.config->settings.labels_version};
+  const auto waits = [&](std::size_t place) {
     return is_known(dataset, dataset.label_changes[place], known);
-  });
-  return any ? std::optional<Edit>(PutDataset{dataset, known}) : std::nullopt;
+  };
+  const auto oldest = std::ranges::find_if(dataset.unfixed_changes, waits);
+  if (oldest == dataset.unfixed_changes.end()) return std::nullopt;
+  const std::uint64_t version = dataset.label_changes[*oldest].version;
+  const LabelsStep step = step_with(version, *replica.config);
+  // Each version may have reached the other classes in a step of its own.
+  known = {group, dataset.classes.empty() ? step.version : version, step.bound,
+           replica.awaits_time ? step.bound : std::min(step.clock, replica.clock)};
+  for (const std::size_t place : dataset.unfixed_changes) {
+    if (!waits(place)) continue;
+    const std::optional<Instant> of_classes =
+        bound_of_classes(dataset, dataset.label_changes[place], anchors);
+    if (!of_classes) return std::nullopt;
+    known.bound = std::max(known.bound, *of_classes);
+  }
+  return PutDataset{dataset, known};
 }
 
 void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing) {

@@ -4,6 +4,8 @@
 // has been told of. Once a config of that group has the version, every answer past its bound does
 // too. So the directory then fixes the change after that bound, and a reader that hears of a
 // version waits for a catalogue in which it is fixed. No answer that was given can change.
+// The bound is that of the first such config, so a directory that has lost the entry which fixed a
+// change gives it the same instant again.
 #pragma once
 
 #include "directory/edit.h"
@@ -23,7 +25,7 @@ Result<> check_names_stand(const Dataset& dataset, const RegisterSensors& change
 // Gives each new sensor of `edits` the instant up to which its name was another's, if it was.
 Result<> date_reused_names(const Dataset& dataset, Edits& edits);
 
-// The edit that fixes the changes which this verified replica has been told of, if any wait.
+// The edit that fixes the oldest changes which this verified replica has been told of, if any wait.
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica,
                                const std::map<GroupId, const Config*>& anchors = {});
 

@@ -126,7 +126,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   discount_if_foreign(kept, watch.life);
   losses_.on_status(from, group, kept);
   if (kept.config) nodes_.on_level_reached(kept.config->level);
-  if (kept.config) lost_moves_.on_labels(group, kept.config->settings.labels_version);
+  if (kept.config) label_losses_.on_config(group, *kept.config);
   if (const auto moves = std::exchange(kept.moves, std::nullopt); moves && kept.config)
     lost_moves_.on_shown(from, group, *kept.config, *moves);
   if (is_verified(kept) && kept.frontier > watch.passed.first && kept.frontier < end_of_time)
@@ -360,11 +360,9 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
       return {in_state(group, Group::State::ready), PutDataset{std::move(head)}};
     }
     if (Edits edits = review_labels(*dataset, group.id); !edits.empty()) return edits;
-    if (!dataset->archive && !losses_.lost_group(*dataset)) {
-      if (Edits edits = lost_moves_.take_back(catalog, *dataset, group.id, now.wall);
-          !edits.empty())
-        return edits;
-    }
+    if (Edits edits = end_lost_labels(*dataset, group.id, *config); !edits.empty()) return edits;
+    if (Edits edits = review_lost_labels(catalog, *dataset, group.id, now); !edits.empty())
+      return edits;
   }
   return watch.replacing.note(replace_the_dead(catalog, group, watch, now), now);
 }
@@ -394,6 +392,23 @@ Edits Reconciler::review_labels(const Dataset& dataset, GroupId group) {
     if (auto fixed = fix_labels(dataset, home, *replica, anchors)) return {*fixed};
   }
   return {};
+}
+
+// Lost moves come first, since a read of a class must not go on without them. With no classes, the
+// groups that are ahead need not wait for the others.
+Edits Reconciler::review_lost_labels(const Catalog& catalog, const Dataset& dataset, GroupId group,
+                                     Now now) {
+  const bool is_ahead = label_losses_.is_ahead(dataset, group);
+  if (dataset.archive) return is_ahead ? label_losses_.give_up(dataset, 0) : Edits();
+  if (!losses_.has_heard(dataset.groups.front()) || losses_.lost_group(dataset)) return {};
+  if (Edits edits = lost_moves_.take_back(catalog, dataset, label_losses_, now.wall);
+      !edits.empty())
+    return edits;
+  if (!lost_moves_.are_all_back(dataset))
+    return is_ahead && dataset.classes.empty() ? label_losses_.give_up(dataset, 0) : Edits();
+  const std::uint64_t sensors = losses_.sensors_shown(dataset);
+  if (!is_ahead && !has_unlisted_sensors(dataset, sensors)) return {};
+  return label_losses_.give_up(dataset, sensors);
 }
 
 // A reader with the old list may have been answered up to the bound of the anchor's term that
@@ -600,7 +615,7 @@ GroupMessage Reconciler::next_request(const Catalog& catalog, const Group& group
     amend->settings.reset();
   }
   if (amend != nullptr && amend->settings)
-    amend->settings->labels_version = lost_moves_.labels_version(*dataset, group.id);
+    amend->settings->labels_version = label_losses_.labels_version(*dataset, group.id);
   return request;
 }
 

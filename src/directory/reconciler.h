@@ -31,7 +31,7 @@ class Reconciler {
   void recall(const Entry& entry) { losses_.on_entry(entry); }
 
   const Losses& losses() const { return losses_; }
-  const LostMoves& lost_moves() const { return lost_moves_; }
+  const LabelLosses& label_losses() const { return label_losses_; }
 
   // The latest instant that its groups are known to have passed, for a live dataset.
   Instant passed_by(const std::string& dataset, const Catalog& catalog) const;
@@ -92,6 +92,7 @@ class Reconciler {
   Edits review(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   Edits review_losses(const Catalog& catalog, const Group& group, const Watch& watch);
   Edits review_labels(const Dataset& dataset, GroupId group);
+  Edits review_lost_labels(const Catalog& catalog, const Dataset& dataset, GroupId group, Now now);
   bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
   Result<Edits> replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch, Now now);
@@ -111,6 +112,7 @@ class Reconciler {
   Network& network_;
   Losses losses_;
   LostMoves lost_moves_;
+  LabelLosses label_losses_;
   std::set<std::pair<GroupId, NodeId>> unlisted_;  // Replicas that have asked, of no known group.
   Listings listings_;
   NodeWatch nodes_;

@@ -16,7 +16,11 @@ Result<std::vector<std::string>> names_with_late(Reader& reader, std::span<const
       TRY(instants.size() == 1 ? reader.late_sensors(instants[0], options)
                                : reader.late_sensors(instants[0], instants[1], options));
   if (sensors->empty()) return {};
-  const auto dataset = TRY(reader.dataset_of({instants.back(), sensors}, options));
+  auto named = reader.dataset_of({instants.back(), sensors}, options);
+  // The directory may have lost a sensor that had only late records by then.
+  if (!named && named.error().code == ErrorCode::lost)
+    named = reader.dataset_with(sensors->sensor.back());
+  const auto dataset = TRY(std::move(named));
   std::vector<std::string> names;
   for (const SensorId id : sensors->sensor) names.push_back(dataset->find(id)->name);
   return names;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "group/given_up.h"
+#include "group/labels_steps.h"
 #include "group/split_streams.h"
 
 namespace freezeframe::protocol {
@@ -199,6 +200,12 @@ Recovery latest_branch_in(const Reports& reports) {
   return recovery;
 }
 
+Instant latest_clock_in(const Reports& reports) {
+  Instant clock = beginning_of_time;
+  for (const auto& [node, report] : reports) clock = std::max(clock, report.clock);
+  return clock;
+}
+
 }  // namespace
 
 bool means_same(const Report& report, const Stream& stream) {
@@ -279,6 +286,7 @@ std::optional<Config> next_config(const Wedge& wedge, const Reports& all_reports
     return agreed_silence(reports, proposer, stream);
   };
   requests.apply(config, circumstances);
+  note_labels_step(config, base->settings.labels_version, latest_clock_in(reports));
   config.term = wedge.term;
   config.names = wedge.names;
   if (!is_quorum(config, voters, trust_disks)) return {};  // Of a roster that this term adds.

@@ -13,7 +13,8 @@ namespace {
 struct Needs {
   std::size_t sensors = 0;
   std::uint64_t labels_version = 0;
-  LabelsShown labels;  // Only for a read of some classes.
+  LabelsShown labels;
+  std::vector<std::pair<GroupId, SensorId>> newest;  // That has a record in each group.
 };
 
 Result<Needs> needs_in(const Parts& parts) {
@@ -21,7 +22,10 @@ Result<Needs> needs_in(const Parts& parts) {
   Records last;
   for (const auto& [question, answer] : parts) {
     TRY(decode_picture(answer, last));
-    if (!last.empty()) needs.sensors = std::max(needs.sensors, raw(last.sensor.back()) + 1UL);
+    if (!last.empty()) {
+      needs.sensors = std::max(needs.sensors, raw(last.sensor.back()) + 1UL);
+      needs.newest.emplace_back(question.group, last.sensor.back());
+    }
     for (const SensorId late : answer.content.late_sensors) {
       needs.sensors = std::max(needs.sensors, raw(late) + 1UL);
     }
@@ -70,7 +74,20 @@ struct Matcher::Match {
                            wanted.current_names ? 0 : needs.labels_version,
                            asked ? *asked : std::span<const SensorId>()) &&
            dataset->settings_version >= needs.labels_version &&
-           knows_arrivals(*dataset, needs.labels);
+           (terms.classes.empty() || knows_arrivals(*dataset, needs.labels)) &&
+           !lacks_a_loss(*dataset, needs.labels);
+  }
+
+  // A trigger would rather go by the labels that are left than miss a fault.
+  Result<> check_labels_kept() const {
+    if (dataset->lost_labels.empty() || wanted.kin == Kin::all ||
+        (wanted.ids && wanted.referred.empty()))
+      return {};
+    const LabelsUse use{names_of(at, wanted), revision};
+    for (const auto& [group, version] : needs.labels) TRY(use.check_group(*dataset, group));
+    if (asked) return use.check_sensors(*dataset, *asked);
+    for (const auto& [group, sensor] : needs.newest) TRY(use.check_newest(*dataset, group, sensor));
+    return {};
   }
 };
 
@@ -116,7 +133,7 @@ void Matcher::ask_groups(const MatchPtr& match) {
     const Result<Needs> needs = parts ? needs_in(*parts) : fail(parts.error());
     if (!needs) return match->done(fail(needs.error()));
     match->needs = *needs;
-    if (!match->terms.classes.empty()) match->needs.labels = labels_shown_in(*parts);
+    match->needs.labels = labels_shown_in(*parts);
     match->is_new_enough() ? finish(match) : catch_up(match);
   });
 }
@@ -132,6 +149,7 @@ void Matcher::catch_up(const MatchPtr& match) {
 }
 
 void Matcher::finish(const MatchPtr& match) {
+  if (Result<> kept = match->check_labels_kept(); !kept) return match->done(fail(kept.error()));
   const Wanted& wanted = match->wanted;
   if (wanted.current_names || std::ranges::none_of(wanted.filter.globs, is_pattern))
     return judge_newcomers(match);
@@ -282,6 +300,11 @@ bool knows_arrivals(const Dataset& dataset, const LabelsShown& shown) {
   return dataset.classes.empty() || std::ranges::all_of(shown, [&](const auto& each) {
            return each.second <= dataset.labels_version(each.first);
          });
+}
+
+bool lacks_a_loss(const Dataset& dataset, Gatherer& gatherer) {
+  return gatherer.update(
+      [&](const Placement& known) { return lacks_a_loss(dataset, known.labels_shown()); });
 }
 
 tl::unexpected<Error> catalog_too_old() {

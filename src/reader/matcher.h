@@ -11,6 +11,7 @@
 
 #include "reader/choice.h"
 #include "reader/gatherer.h"
+#include "reader/lost_labels.h"
 
 namespace freezeframe::reads {
 
@@ -57,14 +58,15 @@ class Matcher {
 bool knows_labels_in(std::span<const std::string> classes, const Dataset& dataset,
                      std::uint64_t version, std::span<const SensorId> among = {});
 
+// By all that the gatherer's groups have shown.
+bool lacks_a_loss(const Dataset& dataset, Gatherer& gatherer);
+
 // Each waits a fifth of a second for the directory. A large catalogue may need several.
 constexpr unsigned fetches_max = 5;
 
 // What to say when those were not enough.
 tl::unexpected<Error> catalog_too_old();
 
-// The version of the labels that each group has answered with.
-using LabelsShown = std::vector<std::pair<GroupId, std::uint64_t>>;
 LabelsShown labels_shown_in(const Parts& parts);
 
 // Whether the catalogue has each sensor that has come to those groups from another class. Even the

@@ -41,6 +41,13 @@ std::vector<SensorId> take_whole(std::vector<SensorId>& share, const ChannelPlan
   return whole;
 }
 
+void note_shown(GroupId group, std::uint64_t version, LabelsShown& shown) {
+  if (version == 0) return;
+  auto known = std::ranges::lower_bound(shown, group, {}, &LabelsShown::value_type::first);
+  if (known == shown.end() || known->first != group) known = shown.emplace(known, group, version);
+  known->second = std::max(known->second, version);
+}
+
 }  // namespace
 
 void Placement::add_group(GroupId group, const Nodes& roster, std::string_view sensor_class) {
@@ -214,6 +221,7 @@ bool Placement::confirm(const Parts& parts, const Classes& classes, const Reach&
       listed = std::max<std::uint32_t>(listed, part.answer.groups.size());
     }
     labels_version_ = std::max(labels_version_, part.answer.content.labels_version);
+    note_shown(part.question.group, part.answer.content.labels_version, labels_shown_);
     omissions_version_ = std::max(omissions_version_, part.answer.content.omissions_version);
     for (const MovedSensor& move : part.answer.content.moves) {
       if (revision_of(part.question.query)) moved_.insert(move.sensor);

@@ -7,6 +7,7 @@
 
 #include "freezeframe/catalog.h"
 #include "reader/departures.h"
+#include "reader/lost_labels.h"
 #include "reader/membership.h"
 
 namespace freezeframe::reads {
@@ -28,6 +29,8 @@ class Placement {
   // The newest change of labels that any answer has told of, and of those that omit a sensor.
   std::uint64_t labels_version() const { return labels_version_; }
   std::uint64_t omissions_version() const { return omissions_version_; }
+  // The newest of each group that has told of any.
+  const LabelsShown& labels_shown() const { return labels_shown_; }
 
   // The query's selection is sorted. Fails with `unavailable` if a group's roster is not known, and
   // with `not_found` if a class is not. A group has two parts if only some of its sensors have
@@ -61,6 +64,7 @@ class Placement {
   std::uint64_t version_ = 0;
   std::uint64_t labels_version_ = 0;
   std::uint64_t omissions_version_ = 0;
+  LabelsShown labels_shown_;                 // By group.
   std::map<GroupId, std::string> classes_;   // Of those that have a roster.
   std::map<GroupId, std::uint32_t> listed_;  // How many groups each anchor has listed.
   std::map<std::vector<std::string>, Departures> departures_;  // By the classes that are read.

@@ -12,6 +12,7 @@ from usage import (MakeCluster, agreed_digests, archived, digests, import_text, 
                    rows, save, verdict, write)
 
 DIRECTORY = 0, 1, 2
+LOST = 4
 TABLE = "time,v\n2020-01-01T00:00:00Z,1\n"
 
 
@@ -201,7 +202,7 @@ def read_class(cluster: Cluster, stamp: str) -> subprocess.CompletedProcess[str]
 def check_whole_or_refused(cluster: Cluster, stamp: str) -> None:
     for _ in range(6):
         done = read_class(cluster, stamp)
-        assert "moved" in done.stdout or done.returncode in (3, 5), done
+        assert "moved" in done.stdout or done.returncode in (3, LOST, 5), done
         time.sleep(0.25)
 
 
@@ -213,7 +214,8 @@ def test_a_class_is_refused_until_a_lost_move_to_it_is_back(make_cluster: MakeCl
         refusal = cluster("sensors", "native", "--rename", "local", expect=5).stderr
         assert "the directory has lost changes" in refusal
         cluster("late", "@0", stamp, "--class", "near", "--sensors", "*", expect=5)
-    eventually(lambda: "moved" in read_class(cluster, stamp).stdout)
+    eventually(lambda: read_class(cluster, stamp).returncode == LOST)
+    assert "moved" in eventually(lambda: read_class(cluster, now()).stdout)
     cluster("sensors", "native", "--rename", "local")
 
 
@@ -235,3 +237,62 @@ def test_a_rename_while_that_class_is_down_hides_no_lost_move(make_cluster: Make
                                                    expect=5).stderr
     settle(cluster, 3, 4, 5)
     check_whole_or_refused(cluster, stamp)
+
+
+def answer(cluster: Cluster, *read: object) -> str | None:
+    """None if it is `lost`. It waits out the refusals that last while the directory finds that."""
+    def settled() -> subprocess.CompletedProcess[str] | None:
+        done = cluster(*read, "--json", "--wait", "30s", expect=None)
+        return None if done.returncode == 5 else done
+
+    done: subprocess.CompletedProcess[str] = eventually(settled)
+    assert done.returncode in (0, LOST), done
+    return done.stdout if done.returncode == 0 else None
+
+
+@pytest.mark.parametrize("change", [("--rename", "x"), ("--add", "v", "--tag", "bay=8")])
+def test_only_the_span_of_lost_labels_is_given_up(cluster: Cluster,
+                                                  change: tuple[str, ...]) -> None:
+    for name in "calm", "changed":
+        cluster("sensors", name, "--add", "v", "--tag", "bay=7")
+        save(cluster, name)
+    copy_directory(cluster)
+    earlier = save(cluster, "calm")
+    kept = [("at", earlier), ("at", earlier, "--tag", "bay=7")]
+    answers = [answer(cluster, *read) for read in kept]
+    cluster("sensors", "changed", *change)
+    during = save(cluster, "calm")
+    put_directory_back(cluster)
+
+    for selection in (), ("--tag", "bay=7"), ("--sensors", "*"), ("--sensors", "changed"):
+        assert answer(cluster, "at", during, *selection) is None, selection
+    assert answer(cluster, "at", during, "--sensors", "x") is None
+    assert [answer(cluster, *read) for read in kept] == answers
+    assert "changed" in (answer(cluster, "at", during, "--current-names") or "")
+    eventually(lambda: answer(cluster, "at", now(), "--sensors", "changed"))
+
+
+def test_a_lost_sensor_that_changed_class_changes_no_picture(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(groups=2)
+    cluster("dataset", "set", "live", "--class", "near", "--lateness", "2ms")
+    write(cluster, record("native"), args=["--class", "near"])
+    earlier = save(cluster, "old")
+    cluster("at", earlier, "--wait", "30s")
+    copy_directory(cluster)
+    added = save(cluster, "forgotten")
+    cluster("at", added, "--wait", "30s")
+    cluster("sensors", "forgotten", "--move-to-class", "near")
+    moved = save(cluster, "forgotten")
+    selections = (), ("--sensors", "*"), ("--class", "near"), ("--class", "default")
+    reads = [("at", at, *each) for at in (earlier, added, moved) for each in selections]
+    reads.append(("at", added, "--sensors", "old"))
+    before = {read: answer(cluster, *read) for read in reads}
+    put_directory_back(cluster)
+
+    eventually(lambda: cluster("recover", "--trust-disks", "--yes", expect=None).returncode == 0)
+    for read in reads:
+        has_it = "forgotten" in (before[read] or "")
+        may_be_lost = read[1] == moved or has_it
+        assert answer(cluster, *read) in (before[read], *([None] if may_be_lost else [])), read
+    assert answer(cluster, "at", moved, "--sensors", "forgotten") is None
+    assert "lost-2" in (answer(cluster, "at", moved, "--current-names") or "")

@@ -3,12 +3,10 @@
 import signal
 
 from harness import eventually
-from known_bugs import known_bug
 from nodes import kill_nodes, start_nodes
 from usage import MakeCluster, now, save
 
 
-@known_bug("the names that a forced directory has lost change stable pictures", "after.stdout")
 def test_a_lost_rename_changes_no_stable_picture(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=3)
     for name in "filler", "slow":  # The second one's group is on nodes 3 to 5.
