@@ -116,6 +116,17 @@ def test_peers_leave_descriptors_for_the_files(cluster: Cluster, dial: Dial) -> 
     assert "accept_failed" not in cluster.log(0)
 
 
+def test_a_client_past_the_limit_is_told_why(cluster: Cluster, dial: Dial) -> None:
+    resource.prlimit(cluster.pid(0), resource.RLIMIT_NOFILE, (256, 256))
+    answers = []
+    for _ in range(120):
+        peer = dial()
+        peer.sendall(greeting(cluster))
+        answers.append(peer.recv(1000))
+    assert all(answer[0] == GREETING for answer in answers[:100])
+    assert b"too many connections: it takes clients up to 112" in answers[-1]
+
+
 def test_silent_peers_are_closed_and_keep_nobody_out(cluster: Cluster, dial: Dial) -> None:
     silent = [dial() for _ in range(700)]
     peer = greeted(cluster, dial)

@@ -16,6 +16,11 @@ namespace {
 // Few, since under TLS each costs a handshake on this thread.
 constexpr int accepts_per_turn = 4;
 
+// Half the descriptors are kept for files and peers: a replica that cannot open a file stops.
+std::size_t room_for_visitors() {
+  return std::min(Listener::visitors_max, descriptors_allowed() / 2);
+}
+
 }  // namespace
 
 Result<> Listener::listen(const Address& address) {
@@ -46,19 +51,35 @@ void Listener::accept_some() {
 
 void Listener::admit(Descriptor socket, const SocketAddress& address) {
   const Peer id = client_peer(accepted_++);
-  auto visitor = std::make_unique<Visitor>(endpoint_, std::move(socket), address, id, answer_http_);
+  auto visitor =
+      std::make_unique<Visitor>(endpoint_, std::move(socket), address, id, answer_http_, admit_);
   if (!visitor->connection().watch([this, id](std::uint32_t events) { on_ready(id, events); })) {
     return;
   }
   visitors_[id].visitor = std::move(visitor);
   strangers_.insert(id);
-  // Half the descriptors are kept for files and peers: a replica that cannot open a file stops.
-  const std::size_t room = std::min(visitors_max, descriptors_allowed() / 2);
+  const std::size_t room = room_for_visitors();
   if (strangers_.size() > strangers_max || visitors_.size() > room) {
     const std::optional<Peer> hog = visitors_.size() > room ? newest_of_a_hog(room) : std::nullopt;
     expel(hog.value_or(*strangers_.begin()), "there are too many connections");
   }
   if (!sweep_due_) close_stale_strangers();
+}
+
+// The last eighth of the room is kept for nodes, for operators, and for telling the others why not.
+Result<> Listener::make_room_for(const Visitor& client) {
+  const std::size_t room = room_for_visitors() / 8 * 7;
+  if (visitors_.size() - strangers_.size() < room) return {};
+  if (endpoint_.tls) {
+    if (client.identity().role >= Role::admin) return {};
+    const std::optional<Peer> hog = newest_of_a_hog(room);
+    if (hog && visitors_.at(*hog).visitor->identity().serial != client.identity().serial) {
+      expel(*hog, "there are too many connections");
+      return {};
+    }
+  }
+  return fail(ErrorCode::unavailable, "it has too many connections: it takes clients up to {}{}",
+              room, room_for_visitors() < visitors_max ? "; raise its limit on open files" : "");
 }
 
 // The credential with most connections gives way, if it has over a quarter of the room. So a few

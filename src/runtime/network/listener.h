@@ -10,7 +10,7 @@ namespace freezeframe::runtime {
 
 class Listener {
  public:
-  static constexpr std::size_t visitors_max = 4096;
+  static constexpr std::size_t visitors_max = 32'768;
 
   // Connections that have not greeted. Past this many, or past this long, the oldest is closed.
   static constexpr std::size_t strangers_max = 512;
@@ -41,6 +41,7 @@ class Listener {
 
   void accept_some();
   void admit(Descriptor socket, const SocketAddress& address);
+  Result<> make_room_for(const Visitor& client);
   std::optional<Peer> newest_of_a_hog(std::size_t room) const;
   void on_ready(Peer id, std::uint32_t events);
   void count_memory(Entry& entry);
@@ -51,6 +52,7 @@ class Listener {
 
   Endpoint& endpoint_;
   Visitor::AnswerHttp answer_http_;
+  Visitor::Admit admit_ = std::bind_front(&Listener::make_room_for, this);
   Descriptor socket_;
   std::uint64_t accepted_ = 0;
   std::unordered_map<Peer, Entry> visitors_;

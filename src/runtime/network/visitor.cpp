@@ -12,12 +12,13 @@ constexpr std::size_t request_size_max = 8 << 10;
 }  // namespace
 
 Visitor::Visitor(Endpoint& endpoint, Descriptor socket, const SocketAddress& address, Peer peer,
-                 const AnswerHttp& answer_http)
+                 const AnswerHttp& answer_http, const Admit& admit)
     : endpoint_(endpoint),
       connection_(endpoint, std::move(socket)),
       address_(address),
       peer_(peer),
       answer_http_(answer_http),
+      admit_(admit),
       arrived_(endpoint.now) {}
 
 bool Visitor::queue(const Message& message) {
@@ -128,6 +129,8 @@ Result<> Visitor::on_greeting(ByteSpan payload) {
                   identity_.name, raw(*greeting.from));
     }
     peer_ = peer_of(*greeting.from);
+  } else {
+    TRY(admit_(*this));
   }
   writer_ = writer_with(greeting.secret);
   stage_ = Stage::messages;

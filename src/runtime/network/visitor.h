@@ -10,9 +10,12 @@ class Visitor {
   // Given all that an HTTP client has sent, returns the whole response once there is one.
   using AnswerHttp = std::function<std::optional<std::string>(std::string_view request)>;
 
+  // Asked as it greets as a client. It is told the error, and closed.
+  using Admit = std::function<Result<>(const Visitor&)>;
+
   // `peer` is who it is, unless it turns out to be a node.
   Visitor(Endpoint& endpoint, Descriptor socket, const SocketAddress& address, Peer peer,
-          const AnswerHttp& answer_http);
+          const AnswerHttp& answer_http, const Admit& admit);
 
   Connection& connection() { return connection_; }
 
@@ -48,6 +51,7 @@ class Visitor {
   SocketAddress address_;
   Peer peer_;
   const AnswerHttp& answer_http_;
+  const Admit& admit_;
   Uptime arrived_;
   Stage stage_ = Stage::silent;
   Identity identity_{Role::node};  // Without TLS nobody is told from anybody.
