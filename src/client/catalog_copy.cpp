@@ -1,9 +1,14 @@
 #include "client/catalog_copy.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
 #include "base/codec.h"
 #include "client/gateway_spool.h"
 #include "client/timing.h"
 #include "formats/characters.h"
+#include "runtime/descriptor.h"
 #include "runtime/files/whole_file.h"
 
 namespace freezeframe::gateway {
@@ -13,18 +18,34 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view extension = ".catalogue";
 
-struct Stored {
+struct Part {
   std::uint64_t checksum = 0;
   std::vector<SharedBytes> entries;
+  std::uint64_t first = 0;  // Release 0.8.0 writes one part, without this.
 };
 
-std::uint64_t checksum_of(const std::vector<SharedBytes>& entries) {
-  std::uint64_t sum = entries.size();
+std::uint64_t checksum_of(const std::vector<SharedBytes>& entries, std::uint64_t first = 0) {
+  std::uint64_t sum = entries.size() + (first << 32);
   for (const SharedBytes& entry : entries) sum = checksum(entry.span(), sum);
   return sum;
 }
 
-bool are_of_one_log(const std::vector<SharedBytes>& one, const std::vector<SharedBytes>& other) {
+// Adds the entries of each sound part, where they follow on from `first`. Returns the bytes used.
+std::size_t take_parts(ByteSpan bytes, std::uint64_t first, std::vector<SharedBytes>& entries) {
+  codec::Reader reader(bytes);
+  std::size_t used = 0;
+  while (!reader.at_end()) {
+    Part part = reader.next<Part>();
+    if (!reader.ok() || part.first != first + entries.size() ||
+        part.checksum != checksum_of(part.entries, part.first))
+      break;
+    std::ranges::move(part.entries, std::back_inserter(entries));
+    used = bytes.size() - reader.left();
+  }
+  return used;
+}
+
+bool are_of_one_log(std::span<const SharedBytes> one, std::span<const SharedBytes> other) {
   const auto [left, right] = std::ranges::mismatch(one, other, [](const auto& a, const auto& b) {
     return std::ranges::equal(a.span(), b.span());
   });
@@ -33,14 +54,17 @@ bool are_of_one_log(const std::vector<SharedBytes>& one, const std::vector<Share
 
 }  // namespace
 
-Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries) {
-  return serialize(Stored{checksum_of(entries), entries});
+Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries, std::uint64_t first) {
+  Part part{.entries{entries.begin() + static_cast<std::ptrdiff_t>(first), entries.end()},
+            .first = first};
+  part.checksum = checksum_of(part.entries, first);
+  return serialize(part);
 }
 
 std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes) {
-  Result<Stored> stored = deserialize<Stored>(bytes);
-  if (!stored || stored->checksum != checksum_of(stored->entries)) return std::nullopt;
-  return std::move(stored->entries);
+  std::vector<SharedBytes> entries;
+  if (take_parts(bytes, 0, entries) == 0) return std::nullopt;
+  return entries;
 }
 
 std::optional<std::vector<SharedBytes>> read_catalog_copy(const fs::path& path) {
@@ -93,12 +117,42 @@ void CatalogCopy::keep() {
     if (!error) return;
   }
   const std::vector<SharedBytes> entries = admin_.entries();
-  if (const auto former = version_ == 0 ? read_catalog_copy(path_) : std::nullopt;
-      former && !are_of_one_log(*former, entries))
+  if (append(entries)) return;
+  if (const auto former = read_catalog_copy(path_); former && !are_of_one_log(*former, entries))
     set_aside();
-  if (replace_whole_file(path_, formats::as_text(encode_catalog_copy(entries)),
-                         Secrecy::owner_only))
-    version_ = version;
+  inode_ = size_ = version_ = 0;  // The next call reads it back, since its partner may replace it.
+  std::ignore = replace_whole_file(path_, formats::as_text(encode_catalog_copy(entries)),
+                                   Secrecy::owner_only);
+}
+
+bool CatalogCopy::append(const std::vector<SharedBytes>& entries) {
+  const Descriptor file(::open(path_.c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
+  struct stat facts {};
+  if (!file) return false;
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) return errno == EWOULDBLOCK;
+  if (::fstat(file.get(), &facts) != 0) return false;
+  const bool is_known = inode_ != 0;
+  const auto size = static_cast<std::uint64_t>(facts.st_size);
+  if (std::exchange(inode_, facts.st_ino) != facts.st_ino || size < size_) size_ = version_ = 0;
+  Bytes added(size - size_);
+  std::vector<SharedBytes> theirs;
+  if (::pread(file.get(), added.data(), added.size(), static_cast<off_t>(size_)) !=
+          std::ssize(added) ||
+      take_parts(added, version_, theirs) != added.size() ||
+      !are_of_one_log(theirs, std::span(entries).subspan(version_)))
+    return false;
+  // Its partner is ahead. But at a start, the directory may have lost the rest.
+  if (version_ + theirs.size() > entries.size()) return is_known;
+  size_ = size;
+  version_ += theirs.size();
+  if (version_ == entries.size()) return ::futimens(file.get(), nullptr) == 0;
+  const Bytes part = encode_catalog_copy(entries, version_);
+  if (::write(file.get(), part.data(), part.size()) != std::ssize(part) ||
+      ::fdatasync(file.get()) != 0)
+    return false;
+  size_ += part.size();
+  version_ = entries.size();
+  return true;
 }
 
 void CatalogCopy::set_aside() {

@@ -9,8 +9,9 @@
 
 namespace freezeframe::gateway {
 
-// Of the directory's entries. Nothing if the bytes are damaged.
-Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries);
+// A copy is a series of parts, each with the directory's entries from the `first` on. A part that
+// is damaged or cut short ends it. Nothing is decoded if that is the first.
+Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries, std::uint64_t first = 0);
 std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes);
 
 // Nothing if the file is missing or damaged.
@@ -33,18 +34,23 @@ class CatalogCopy {
   // any age will do, so say that only for a caller that does not know its sensors by name alone.
   bool recall(bool directory_is_silent = false);
 
-  // Call it every second.
+  // Call it every second. It appends what is new.
   void keep();
 
   // Once its dataset or its cluster is gone. No run will go by it, but an import may need it.
   void set_aside();
 
  private:
+  // False if the file must be written afresh.
+  bool append(const std::vector<SharedBytes>& entries);
+
   Admin& admin_;
   std::string stem_;
   std::filesystem::path path_;
   Duration fresh_for_;
-  std::uint64_t version_ = 0;  // As written.
+  std::uint64_t version_ = 0;  // The file has so many of its entries,
+  std::uint64_t size_ = 0;     // in its first so many bytes.
+  std::uint64_t inode_ = 0;
 };
 
 }  // namespace freezeframe::gateway

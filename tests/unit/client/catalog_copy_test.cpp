@@ -49,5 +49,19 @@ TEST_F(SilentDirectory, AProgramGoesByItsCopyOnlyWhileThatIsFresh) {
   EXPECT_TRUE(recalls_a_copy_aged(60s, true));
 }
 
+TEST(CatalogCopy, APartThatIsCutShortEndsIt) {
+  const std::vector<SharedBytes> log{SharedBytes(Bytes{1}), SharedBytes(Bytes{2})};
+  Bytes bytes = encode_catalog_copy({log[0]});
+  const std::size_t first = bytes.size();
+  std::ranges::copy(encode_catalog_copy(log, 1), std::back_inserter(bytes));
+  for (std::size_t size = 0; size <= bytes.size(); ++size) {
+    const auto entries = decode_catalog_copy(std::span(bytes).first(size));
+    EXPECT_EQ(entries ? entries->size() : 0, size < first          ? 0
+                                             : size < bytes.size() ? 1
+                                                                   : 2)
+        << size;
+  }
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
