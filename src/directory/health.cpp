@@ -5,8 +5,8 @@
 #include "base/fail.h"
 #include "base/version.h"
 #include "directory/placement.h"
+#include "directory/replacements.h"
 #include "directory/spreading.h"
-#include "directory/topology.h"
 #include "history/shape.h"
 #include "wire/message.h"
 
@@ -181,46 +181,7 @@ bool RoomForACopy::is_ample(NodeId node) const {
 
 Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
                                   const std::set<NodeId>& running, const RoomForACopy& room) {
-  std::set<NodeId> usable = running;
-  for (const NodeId node : group.roster) usable.erase(node);
-  for (const NodeId node : catalog.drained) usable.erase(node);
-  std::set<NodeId> spares = directory::spares_of(catalog);
-  std::set<NodeId> successor;
-  if (const auto found = catalog.successors.find(leaving); found != catalog.successors.end()) {
-    successor.insert(found->second);
-    spares.insert(found->second);
-  }
-  std::erase_if(spares, [&](NodeId node) { return !usable.contains(node); });
-  const bool any_runs = !spares.empty();
-  std::erase_if(usable, [&](NodeId node) { return !room.is_ample(node); });
-  // A spare like the nodes of a well filled cluster has no more room than they have.
-  const bool is_tight =
-      std::ranges::none_of(spares, [&](NodeId node) { return usable.contains(node); });
-  std::erase_if(spares,
-                [&](NodeId node) { return is_tight ? !room.fits(node) : !usable.contains(node); });
-  if (any_runs && spares.empty()) {
-    return fail(
-        ErrorCode::unsafe,
-        "no spare node has room for {}, which needs {} MB and would be left with two copies; "
-        "make room, or add a node",
-        describe_group(group.id), (std::max(room.size, room.least) >> 20) + 1);
-  }
-  Nodes staying;
-  std::ranges::remove_copy(group.roster, std::back_inserter(staying), leaving);
-  const std::optional<NodeId> spare = directory::choose_node(catalog, spares, staying, successor);
-  if (!spare) {
-    return fail(ErrorCode::unsafe,
-                "no spare node is running, so {} would be left with two copies; add a node to the "
-                "cluster file and start it",
-                describe_group(group.id));
-  }
-  const directory::Topology topology(catalog);
-  const auto on_its_host = [&](NodeId node) {
-    return topology.crowding_beside(node, directory::span_of(staying))
-        .at(raw(directory::Domain::host));
-  };
-  const NodeId any = directory::choose_node(catalog, usable, staying).value_or(*spare);
-  return on_its_host(any) < on_its_host(*spare) ? any : *spare;
+  return directory::ReplacementPlanner(catalog, running, room).choose(catalog, group, leaving);
 }
 
 }  // namespace freezeframe

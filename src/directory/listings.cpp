@@ -23,6 +23,9 @@ Listed Listings::next_for(NodeId node, const GroupStatus& status, const Dataset&
   Listed listed{dataset.sensors.size(), dataset.groups};
   const auto replica = status.find(node);
   if (replica == status.end() || !replica->second.listed) return listed;
+  // A replica keeps the longest list that it has had. Sending it to all would cost the square of
+  // the groups.
+  if (replica->second.listed->groups == listed.groups) listed.groups = {};
   const std::uint64_t described = replica->second.listed->described;
   if (described >= listed.sensors) return listed;
   const std::vector<LayoutRun>& runs = runs_of(dataset);

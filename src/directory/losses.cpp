@@ -53,11 +53,12 @@ void Losses::on_entry(const Entry& entry) {
   }
 }
 
-void Losses::on_status(NodeId from, GroupId group, const ReplicaStatus& status) {
+void Losses::on_status(NodeId from, GroupId group, GroupId anchor, const ReplicaStatus& status) {
   if (!status.config) return;
   Shown& shown = shown_[group];
-  shown.sensors = std::max(shown.sensors, status.config->sensors_claimed);
-  if (status.listed) shown.sensors = std::max(shown.sensors, status.listed->sensors);
+  std::uint64_t& sensors = shown_[anchor].sensors;
+  sensors = std::max(sensors, status.config->sensors_claimed);
+  if (status.listed) sensors = std::max(sensors, status.listed->sensors);
   if (status.config->settings.groups.size() > shown.groups.size())
     shown.groups = status.config->settings.groups;
   if (!status.intact || shown.by_majority) return;
@@ -89,14 +90,15 @@ std::optional<GroupId> Losses::unheard_of(const Dataset& dataset) const {
 }
 
 std::uint64_t Losses::sensors_shown(const Dataset& dataset) const {
-  std::uint64_t most = 0;
-  for (const GroupId group : dataset.groups) most = std::max(most, shown_by(group).sensors);
-  return most;
+  return shown_by(dataset.groups.front()).sensors;
 }
 
 std::optional<GroupId> Losses::lost_group(const Dataset& dataset) const {
-  for (const GroupId group : shown_by(dataset.groups.front()).groups) {
-    if (std::ranges::count(dataset.groups, group) == 0) return group;
+  const std::vector<GroupId>& listed = shown_by(dataset.groups.front()).groups;
+  // Each review asks this, and unless a group was lost, one list begins with the other.
+  for (auto group = std::ranges::mismatch(listed, dataset.groups).in1; group != listed.end();
+       ++group) {
+    if (std::ranges::count(dataset.groups, *group) == 0) return *group;
   }
   return std::nullopt;
 }

@@ -11,7 +11,7 @@ class Losses {
  public:
   // Give it each entry of the log, and each status that is of the group's life.
   void on_entry(const Entry& entry);
-  void on_status(NodeId from, GroupId group, const ReplicaStatus& status);
+  void on_status(NodeId from, GroupId group, GroupId anchor, const ReplicaStatus& status);
   // The same for a group that the catalogue lacks.
   void on_stray(GroupId group, const ReplicaStatus& status);
 
@@ -37,7 +37,7 @@ class Losses {
   struct Shown {
     Nodes by;
     bool by_majority = false;
-    std::uint64_t sensors = 0;
+    std::uint64_t sensors = 0;  // In an anchor's: the most that any group of its dataset shows.
     std::vector<GroupId> groups;
   };
   struct Stray {

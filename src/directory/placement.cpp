@@ -7,12 +7,10 @@
 #include "base/check.h"
 #include "base/fail.h"
 #include "directory/group_loads.h"
-#include "directory/topology.h"
+#include "directory/node_choice.h"
 
 namespace freezeframe::directory {
 namespace {
-
-using ReplicaCounts = std::map<NodeId, std::size_t>;
 
 // P10. A group of a slow class joins with every instant sealed, so for one lateness it would reject
 // records that the class's older groups take.
@@ -122,61 +120,6 @@ std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled
     groups.insert(groups.end(), std::max(steady / filled.size(), 1UL), group);
   }
   return groups;
-}
-
-ReplicaCounts count_replicas(const Catalog& catalog) {
-  ReplicaCounts counts;
-  for (const auto& [id, group] : catalog.groups) {
-    // The directory is too light to count. So `live` begins on the first nodes, beside it.
-    if (id == directory_group) continue;
-    for (const NodeId node : group.roster) ++counts[node];
-    if (group.replacement) ++counts[group.replacement->joining];
-  }
-  return counts;
-}
-
-// The nodes that are in a group with any of these.
-std::set<NodeId> partners_of(const Catalog& catalog, const Nodes& nodes) {
-  std::set<NodeId> partners;
-  for (const auto& [id, group] : catalog.groups) {
-    if (id != directory_group &&
-        std::ranges::find_first_of(group.roster, nodes) != group.roster.end())
-      partners.insert(group.roster.begin(), group.roster.end());
-  }
-  return partners;
-}
-
-std::optional<NodeId> best_to_join(const Catalog& catalog, const Topology& topology,
-                                   const std::set<NodeId>& candidates,
-                                   const std::set<NodeId>& preferred, const Nodes& others,
-                                   ReplicaCounts& counts) {
-  // Nodes that stand in for preferred ones come from different groups, each of which can then move
-  // to a preferred one that was left out.
-  const std::set<NodeId> partners = preferred.empty() ? preferred : partners_of(catalog, others);
-  using Cost = std::tuple<Crowding, bool, std::size_t, bool>;
-  std::optional<Cost> least;
-  std::vector<NodeId> equals;
-  for (const NodeId node : candidates) {
-    if (contains(others, node)) continue;
-    const bool stands_in = !preferred.contains(node);
-    const Cost cost(topology.crowding_beside(node, span_of(others)), stands_in, counts[node],
-                    stands_in && partners.contains(node));
-    if (!least || cost < *least) {
-      least = cost;
-      equals.clear();
-    }
-    if (cost == *least) equals.push_back(node);
-  }
-  // Take from the site, then the rack, and then the host, that has most left. Otherwise the last
-  // groups would find all the free nodes in one place.
-  for (const Domain domain : {Domain::site, Domain::rack, Domain::host}) {
-    std::map<std::uint64_t, std::size_t> left;
-    std::size_t most = 0;
-    for (const NodeId node : equals) most = std::max(most, ++left[topology.place_of(node, domain)]);
-    std::erase_if(equals,
-                  [&](NodeId node) { return left[topology.place_of(node, domain)] < most; });
-  }
-  return equals.empty() ? std::nullopt : std::optional(equals.front());
 }
 
 }  // namespace
@@ -308,13 +251,13 @@ bool is_news(const Catalog& catalog, const PutNodes::Node& node) {
 std::vector<Nodes> choose_rosters(const Catalog& catalog, const std::set<NodeId>& candidates,
                                   std::size_t count, const std::set<NodeId>& preferred) {
   CHECK(candidates.size() >= roster_size, "too few nodes for a roster");
-  ReplicaCounts counts = count_replicas(catalog);
-  const Topology topology(catalog);
+  NodeChooser chooser(catalog);
+  const std::vector<NodeId> listed(candidates.begin(), candidates.end());
   std::vector<Nodes> rosters(count);
   for (Nodes& roster : rosters) {
     while (roster.size() < roster_size) {
-      roster.push_back(*best_to_join(catalog, topology, candidates, preferred, roster, counts));
-      ++counts[roster.back()];
+      roster.push_back(*chooser.best_to_join(catalog, listed, preferred, roster));
+      chooser.count_replica_on(roster.back());
     }
   }
   return rosters;
@@ -322,8 +265,8 @@ std::vector<Nodes> choose_rosters(const Catalog& catalog, const std::set<NodeId>
 
 std::optional<NodeId> choose_node(const Catalog& catalog, const std::set<NodeId>& candidates,
                                   const Nodes& others, const std::set<NodeId>& preferred) {
-  ReplicaCounts counts = count_replicas(catalog);
-  return best_to_join(catalog, Topology(catalog), candidates, preferred, others, counts);
+  const std::vector<NodeId> listed(candidates.begin(), candidates.end());
+  return NodeChooser(catalog).best_to_join(catalog, listed, preferred, others);
 }
 
 }  // namespace freezeframe::directory

@@ -19,6 +19,10 @@ namespace {
 constexpr std::size_t archives_replaced_at_once = 8;
 constexpr std::size_t drops_per_round = 64;
 
+// About a millisecond among a thousand nodes, after which the node's live replicas get a turn.
+constexpr std::size_t work_per_turn = 48;
+constexpr std::size_t work_of_a_choice = 4;
+
 const Config* config_of(const GroupStatus& status) {
   const ReplicaStatus* best = best_informed(status);
   return best == nullptr ? nullptr : &*best->config;
@@ -124,7 +128,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   if (kept.config) kept.config->streams = std::vector<Stream>();
   watch.silent_for[from] = {};
   discount_if_foreign(kept, watch.life);
-  losses_.on_status(from, group, kept);
+  losses_.on_status(from, group, watch.anchor, kept);
   if (kept.config) nodes_.on_level_reached(kept.config->level);
   if (kept.config) label_losses_.on_config(group, *kept.config);
   if (const auto moves = std::exchange(kept.moves, std::nullopt); moves && kept.config)
@@ -164,6 +168,8 @@ void Reconciler::ask_soon(GroupId group) {
 void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   losses_.on_entry(entry);
   catalog_changed_ = true;
+  planner_.reset();
+  laggards_.clear();
   if (watches_[directory_group].life != catalog.life) hasten(directory_group);
   for (const Edit& edit : entry.edits) {
     if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
@@ -233,16 +239,24 @@ std::vector<std::string> Reconciler::troubles(Now now) const {
   return found;
 }
 
-Instant Reconciler::stable_beside(const Dataset& dataset, GroupId group) const {
-  Instant stable = end_of_time;
-  if (dataset.archive) return stable;
-  for (const GroupId id : dataset.groups) {
-    if (id == group) continue;
-    const auto watch = watches_.find(id);
-    if (watch == watches_.end()) return beginning_of_time;
-    stable = std::min(stable, frontier_of(watch->second.status));
+// A frontier only rises, so one that is a moment old is safe to pass on.
+Instant Reconciler::stable_beside(const Dataset& dataset, GroupId group, Now now) {
+  if (dataset.archive) return end_of_time;
+  Laggards& known = laggards_[dataset.name];
+  if (now.steady >= known.until) {
+    known = {.until = now.steady + timing::repeat_every / 10};
+    for (const GroupId id : dataset.groups) {
+      const auto watch = watches_.find(id);
+      Instant frontier =
+          watch != watches_.end() ? frontier_of(watch->second.status) : beginning_of_time;
+      if (frontier < known.least) {
+        known.last = id;
+        std::swap(frontier, known.least);
+      }
+      known.second = std::min(known.second, frontier);
+    }
   }
-  return stable;
+  return group == known.last ? known.second : known.least;
 }
 
 // C2. It is no earlier than this, by what the dataset's other groups have sealed.
@@ -280,29 +294,29 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
     ask_nodes_at_ = now.steady + quiet_interval(catalog);
   }
   due_ = std::min({drop_at_, place_at_, ask_nodes_at_});
+  wake(catalog, now);
+  if (now.steady >= planner_until_) planner_.reset();
+  work_ = 0;
   std::size_t archives_replaced = 0;
-  for (const GroupId id : take_awake(catalog, now)) {
-    const Group& group = catalog.groups.at(id);
-    awake_.insert(id);
-    if (catalog.is_restoring(group)) continue;
-    if (group.replacement && is_finished(catalog, group) &&
+  const GroupId first = std::exchange(resume_at_, GroupId{});
+  for (const GroupId id : std::vector(awake_.begin(), awake_.end())) {
+    const Group* group = catalog.find(id);
+    if (group == nullptr) {
+      awake_.erase(id);
+      continue;
+    }
+    if (group->replacement && is_finished(catalog, *group) &&
         ++archives_replaced > archives_replaced_at_once) {
       continue;
     }
-    Watch& watch = watches_[id];
-    const bool ask_now = now.steady >= watch.ask_at;
-    // A review may assume that no other has made edits which `catalog` lacks.
-    if (edits.empty() && (std::exchange(watch.news, false) || ask_now)) {
-      edits = review(catalog, group, watch, now);
+    if (id < first || catalog.is_restoring(*group)) continue;
+    if (work_ >= work_per_turn) {
+      resume_at_ = id;
+      break;
     }
-    if (ask_now) ask(catalog, group, watch, now);
-    if (watch.news || group.replacement) {
-      due_ = std::min(due_, watch.ask_at);
-    } else {
-      awake_.erase(id);
-      alarms_.emplace(watch.ask_at, id);
-    }
+    tend_group(catalog, *group, edits, now);
   }
+  if (first != GroupId{} || resume_at_ != GroupId{}) due_ = long_ago;
   if (edits.empty() && now.steady >= spread_at_) edits = review_spread(catalog, now);
   due_ = std::min(due_, spread_at_);
   if (!alarms_.empty()) due_ = std::min(due_, alarms_.begin()->first);
@@ -310,7 +324,7 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
   return edits;
 }
 
-std::set<GroupId> Reconciler::take_awake(const Catalog& catalog, Now now) {
+void Reconciler::wake(const Catalog& catalog, Now now) {
   if (std::exchange(catalog_changed_, false)) {
     awake_.clear();
     alarms_.clear();
@@ -319,24 +333,57 @@ std::set<GroupId> Reconciler::take_awake(const Catalog& catalog, Now now) {
   for (; !alarms_.empty() && alarms_.begin()->first <= now.steady; alarms_.erase(alarms_.begin())) {
     awake_.insert(alarms_.begin()->second);
   }
-  return std::exchange(awake_, {});
 }
 
-Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
-  if (Edits edits = review_losses(catalog, group, watch); !edits.empty()) return edits;
+// The rosters of many groups may change in one entry. Any other review may assume that `catalog`
+// lacks no edit, and the rosters' reviews that it lacks none but theirs.
+void Reconciler::tend_group(const Catalog& catalog, const Group& group, Edits& edits, Now now) {
+  Watch& watch = watches_[group.id];
+  const bool ask_now = now.steady >= watch.ask_at;
+  if (watch.news || ask_now) {
+    ++work_;
+    watch.news = true;
+    if (std::optional<Group> changed = review_roster(catalog, group, watch, now)) {
+      edits.emplace_back(PutGroup{std::move(*changed)});
+    } else if (edits.empty()) {
+      watch.news = false;
+      edits = review(catalog, group, watch, now);
+      if (!edits.empty()) work_ = work_per_turn;
+    }
+  }
+  if (ask_now) ask(catalog, group, watch, now);
+  // The archives that are being replaced stay awake, to be counted.
+  if (watch.news || (group.replacement && is_finished(catalog, group))) {
+    due_ = std::min(due_, watch.ask_at);
+  } else {
+    awake_.erase(group.id);
+    alarms_.emplace(watch.ask_at, group.id);
+  }
+}
+
+std::optional<Group> Reconciler::review_roster(const Catalog& catalog, const Group& group,
+                                               Watch& watch, Now now) {
   if (const std::optional<Config> elsewhere = std::exchange(watch.elsewhere, std::nullopt)) {
-    if (std::optional<Group> moved = with_roster_of(*elsewhere, group)) return {PutGroup{*moved}};
+    if (std::optional<Group> moved = with_roster_of(*elsewhere, group)) return moved;
   }
   const Config* config = config_of(watch.status);
   if (config == nullptr) {
     watch.replacing = {};  // That it has no majority says more.
-    return {};
+    return std::nullopt;
   }
   if (std::optional<Group> changed = with_roster_of(*config, group)) {
     if (watch.joining)
       nodes_.on_copied(*watch.joining, best_informed(watch.status)->stored_bytes, now);
-    return {PutGroup{*changed}};
+    return changed;
   }
+  if (group.state == Group::State::forming) return std::nullopt;
+  return watch.replacing.note(replace_the_dead(catalog, group, watch, now), now);
+}
+
+Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watch, Now now) {
+  if (Edits edits = review_losses(catalog, group, watch); !edits.empty()) return edits;
+  const Config* config = config_of(watch.status);
+  if (config == nullptr) return {};
   if (const Dataset* dataset = catalog.find(group.dataset)) {
     if (dataset->state == Dataset::State::forming) return review_dataset(catalog, *dataset);
     if (dataset->state == Dataset::State::finishing) {
@@ -364,7 +411,7 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
     if (Edits edits = review_lost_labels(catalog, *dataset, group.id, now); !edits.empty())
       return edits;
   }
-  return watch.replacing.note(replace_the_dead(catalog, group, watch, now), now);
+  return {};
 }
 
 Edits Reconciler::review_losses(const Catalog& catalog, const Group& group, const Watch& watch) {
@@ -445,8 +492,9 @@ Edits Reconciler::review_dataset(const Catalog& catalog, const Dataset& dataset)
   return edits;
 }
 
-Result<Edits> Reconciler::replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch,
-                                           Now now) {
+Result<std::optional<Group>> Reconciler::replace_the_dead(const Catalog& catalog,
+                                                          const Group& group, Watch& watch,
+                                                          Now now) {
   const auto last_call = std::exchange(watch.last_call, std::nullopt);
   const auto is_dead = [&](NodeId node) {
     const auto found = watch.dead_for.find(node);
@@ -458,7 +506,7 @@ Result<Edits> Reconciler::replace_the_dead(const Catalog& catalog, const Group& 
     // It ends only when the whole new roster is up, so any death there must be dealt with first.
     const bool stayer_died =
         !is_dead(group.replacement->leaving) && std::ranges::any_of(group.roster, is_dead);
-    if (!stayer_died && !is_dead(group.replacement->joining)) return Edits();
+    if (!stayer_died && !is_dead(group.replacement->joining)) return std::nullopt;
     RARE_PATH("directory: a replacement is given up");
     if (is_dead(group.replacement->joining)) {
       failed_to_join_.insert(group.replacement->joining);
@@ -466,49 +514,63 @@ Result<Edits> Reconciler::replace_the_dead(const Catalog& catalog, const Group& 
     }
     Group without = group;
     without.replacement.reset();
-    return Edits{PutGroup{std::move(without)}};
+    return without;
   }
-  if (!catalog.replace_after) return Edits();
+  if (!catalog.replace_after) return std::nullopt;
   const auto dead = std::ranges::find_if(group.roster, is_dead);
-  if (dead == group.roster.end()) return Edits();
+  if (dead == group.roster.end()) return std::nullopt;
   TRY(check_can_replace(group, watch.status, *dead));
   TRY(check_stayers_reach_the_tier(watch.status, *dead, replicas_of(group)));
   const ReplicaStatus& best = *best_informed(watch.status);
   // A group whose frontier moves evicts a dead member. If it has not, the fault is in the link from
   // here.
   const bool evicts = best.config->settings.kind == DatasetKind::live && !best.awaits_time;
-  if (evicts && contains(best.view.members, *dead)) return Edits();
-  const std::set<NodeId> running = nodes_.fit_to_join(now);
-  RoomForACopy room;
-  room.fit_to(group.id, watch.status);
-  for (const NodeId node : running) {
-    if (const std::optional<NodeFacts>& facts = nodes_.find(node, now)->facts)
-      room.free_bytes[node] = facts->free_bytes;
-  }
-  for (const auto& [id, other] : catalog.groups) {
-    if (!other.replacement) continue;
-    const NodeId joiner = other.replacement->joining;
-    const GroupStatus& status = watches_[id].status;
-    room.deduct(joiner, size_of_a_copy(status) -
-                            (status.contains(joiner) ? status.at(joiner).stored_bytes : 0));
-  }
-  std::set<NodeId> untried = running;
-  std::erase_if(untried, [&](NodeId node) { return failed_to_join_.contains(node); });
-  Result<NodeId> joining = choose_replacement(catalog, group, *dead, untried, room);
-  if (!joining && (joining = choose_replacement(catalog, group, *dead, running, room))) {
-    failed_to_join_.clear();  // Any may have room by now, so each is tried again in turn.
-  }
-  if (!joining) return fail(joining.error());
+  if (evicts && contains(best.view.members, *dead)) return std::nullopt;
   // All of that may be a round old, so the node must also leave new questions unanswered.
-  const bool was_called = last_call && last_call->first == *dead;
-  watch.last_call = was_called ? *last_call : std::pair(*dead, Duration{});
-  if (!was_called) hasten(group.id);
-  if (watch.last_call->second < last_call_length(catalog)) return Edits();
-  RARE_PATH("directory: a dead replica is replaced");
-  nodes_.unsettle(*joining, now);  // The dead node may be back before this one is moved on.
+  if (!last_call || last_call->first != *dead) {
+    TRY(choose_joiner(catalog, group, *dead, now));
+    watch.last_call = {*dead, Duration{}};
+    hasten(group.id);
+    return std::nullopt;
+  }
+  if (last_call->second < last_call_length(catalog)) {
+    watch.last_call = last_call;
+    return std::nullopt;
+  }
   Group with = group;
-  with.replacement = {*dead, *joining};
-  return Edits{PutGroup{std::move(with)}};
+  with.replacement = {*dead, TRY(choose_joiner(catalog, group, *dead, now))};
+  RARE_PATH("directory: a dead replica is replaced");
+  planner_->note_begun(catalog, with);
+  // The dead node may be back before this one is moved on.
+  nodes_.unsettle(with.replacement->joining, now);
+  return with;
+}
+
+Result<NodeId> Reconciler::choose_joiner(const Catalog& catalog, const Group& group, NodeId dead,
+                                         Now now) {
+  if (!planner_) {
+    const std::set<NodeId> running = nodes_.fit_to_join(now);
+    RoomForACopy room;
+    for (const NodeId node : running) {
+      if (const std::optional<NodeFacts>& facts = nodes_.find(node, now)->facts)
+        room.free_bytes[node] = facts->free_bytes;
+    }
+    for (const auto& [id, other] : catalog.groups) {
+      if (!other.replacement) continue;
+      const NodeId joiner = other.replacement->joining;
+      const GroupStatus& status = watches_[id].status;
+      room.deduct(joiner, size_of_a_copy(status) -
+                              (status.contains(joiner) ? status.at(joiner).stored_bytes : 0));
+    }
+    planner_.emplace(catalog, running, std::move(room));
+    planner_until_ = now.steady + timing::repeat_every;
+  }
+  work_ += work_of_a_choice;
+  planner_->fit_to(group.id, watches_[group.id].status);
+  Result<NodeId> joining = planner_->choose(catalog, group, dead, failed_to_join_);
+  if (!joining && !failed_to_join_.empty() && (joining = planner_->choose(catalog, group, dead)))
+    failed_to_join_.clear();  // Any may have room by now, so each is tried again in turn.
+  return joining;
 }
 
 // A step must be judged by where the nodes are now.
@@ -666,9 +728,11 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
   if (auto* create = std::get_if<Create>(&request)) create->clock = now.wall;
   const Dataset* dataset = catalog.find(group.dataset);
   watch.life = catalog.life_of(group.id);
+  if (dataset != nullptr) watch.anchor = dataset->groups.front();
   // A round that was cut short counts for what it lasted, or frequent changes would hide a death.
   const Duration round = std::min(now.steady, watch.asked_at + watch.interval) - watch.asked_at;
-  const Instant others_stable = dataset != nullptr ? stable_beside(*dataset, group.id) : Instant();
+  const Instant others_stable =
+      dataset != nullptr ? stable_beside(*dataset, group.id, now) : Instant();
   for (const NodeId node : replicas) {
     AskStatus telling{.stand_aside = group.replacement && group.replacement->leaving == node &&
                                      group.replacement->cause == Group::Replacement::Cause::asked};

@@ -8,6 +8,7 @@
 #include "directory/listings.h"
 #include "directory/losses.h"
 #include "directory/lost_moves.h"
+#include "directory/replacements.h"
 #include "directory/spreading.h"
 
 namespace freezeframe::directory {
@@ -81,6 +82,7 @@ class Reconciler {
     std::pair<Instant, Uptime> passed{beginning_of_time, long_ago};
     LastError replacing;
     Life life{};
+    GroupId anchor = directory_group;  // Of its dataset.
     Uptime asked_at = long_ago;
     Uptime ask_at = long_ago;
     Duration interval{};  // Planned between the last round of asking and the next.
@@ -88,14 +90,27 @@ class Reconciler {
     bool news = false;
   };
 
-  std::set<GroupId> take_awake(const Catalog& catalog, Now now);
+  // The two least frontiers among a dataset's groups.
+  struct Laggards {
+    GroupId last{};
+    Instant least = end_of_time;
+    Instant second = end_of_time;
+    Uptime until = long_ago;
+  };
+
+  void wake(const Catalog& catalog, Now now);
+  void tend_group(const Catalog& catalog, const Group& group, Edits& edits, Now now);
+  std::optional<Group> review_roster(const Catalog& catalog, const Group& group, Watch& watch,
+                                     Now now);
   Edits review(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   Edits review_losses(const Catalog& catalog, const Group& group, const Watch& watch);
   Edits review_labels(const Dataset& dataset, GroupId group);
   Edits review_lost_labels(const Catalog& catalog, const Dataset& dataset, GroupId group, Now now);
   bool has_joined(const Dataset& dataset, const Group& group, Watch& watch);
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
-  Result<Edits> replace_the_dead(const Catalog& catalog, const Group& group, Watch& watch, Now now);
+  Result<std::optional<Group>> replace_the_dead(const Catalog& catalog, const Group& group,
+                                                Watch& watch, Now now);
+  Result<NodeId> choose_joiner(const Catalog& catalog, const Group& group, NodeId dead, Now now);
   Edits review_spread(const Catalog& catalog, Now now);
   std::optional<std::uint64_t> size_if_idle(const Catalog& catalog, const Group& group) const;
   static Uptime rests_until(const Catalog& catalog, const Group& group, const Watch& watch);
@@ -105,7 +120,7 @@ class Reconciler {
   void seek_replicas(const Catalog& catalog, const Group& group, Watch& watch, Now now);
   void hasten(GroupId group);
   void send_placements(const Catalog& catalog, const Config& own, Now now);
-  Instant stable_beside(const Dataset& dataset, GroupId group) const;
+  Instant stable_beside(const Dataset& dataset, GroupId group, Now now);
   std::optional<Instant> time_beside(const Dataset& dataset, GroupId group, Now now) const;
   void send_drops(const Catalog& catalog, Now now);
 
@@ -121,7 +136,12 @@ class Reconciler {
   // Only these groups are looked at, so that a thousand archives do not slow each turn.
   std::set<GroupId> awake_;
   std::set<std::pair<Uptime, GroupId>> alarms_;  // When each of the others is to be asked.
+  GroupId resume_at_{};                          // Where the last turn ran out of time.
+  std::size_t work_ = 0;                         // Done in this turn, counted in looks at a group.
   bool catalog_changed_ = true;
+  std::optional<ReplacementPlanner> planner_;
+  Uptime planner_until_ = long_ago;
+  std::map<std::string, Laggards> laggards_;  // By dataset.
   Uptime due_ = long_ago;
   std::set<NodeId> failed_to_join_;
   Uptime ask_nodes_at_ = long_ago;
