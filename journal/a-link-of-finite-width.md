@@ -50,5 +50,20 @@ Our first story had large batches, and passed even with blind repeats put back, 
 ## A late backlog on a narrow link
 
 The tester cut a gateway off past its grace behind a narrow link. Its late backlog then filled the link, and pictures had not caught up after 60 s.
-The side stream had no window of its own. With one, they catch up after 41 s, trail by 6.3 s at worst, and nothing is lost. The script's bound is 22.4 s, so this is still a [known issue](../docs/known-issues.md).
-The two streams of a group still size their windows apart, though they share one link. One window for both is the next thing to try.
+The side stream had no window of its own. With one, they caught up after 41 s, and trailed by 6.3 s at worst.
+
+**Why a window was not enough.** A side batch was up to 256 kB, three times over, and always one was on its way. The live stream keeps its pace, so the queue grew until that one batch for each round trip was just the spare width. The lag was thus the batch divided by the spare width.
+
+We had planned one window for both streams of a group. That would leave the other groups out, and could starve a look-up behind a live stream that is stuck. The side stream's own acks show the same queue, so it needs no other stream:
+its batches are no larger than its window, which starts at 16 kB, it has no pace, and after a wait of over 50 ms it rests three times as long.
+
+`bench`, two groups, one gateway that is cut off for 3 s. Old and new ran at the same time on three busy cores, once each. The three parts were not measured apart.
+
+| | Worst picture while the backlog drains | The last late verdict |
+|---|---|---|
+| 20,000 records a second, width 1.33, before | 816 ms | 3.2 s |
+| After | 148 ms | 4.1 s |
+| 400,000 a second on a wide link, before | 29 ms | 3.0 s |
+| After | 30 ms | 3.2 s |
+
+The tester's script, with real devices behind `tc`, was lost with its machine, and was not run again.

@@ -13,6 +13,10 @@ constexpr std::size_t batch_overhead_bytes = 512;
 
 // With no acks to go by, the window is this share of the longest queue.
 constexpr std::size_t least_windows_per_queue = 16;
+constexpr std::size_t least_late_windows_per_queue = 64;
+
+// A late stream rests for so many times its wait in a long queue.
+constexpr int rests_per_wait = 3;
 
 // The ceiling, in longest queues: three seconds of a group at full load. A loss with more than the
 // lesser on its way shows a group that does not keep up, since a connection queues twice as much.
@@ -25,9 +29,13 @@ constexpr int round_trips_per_measurement = 16;
 
 }  // namespace
 
-SendWindow::SendWindow(std::size_t queue_bytes_max)
-    : queue_bytes_max_(queue_bytes_max),
-      window_bytes_(queue_bytes_max / least_windows_per_queue + 1),
+SendWindow::SendWindow(std::size_t queue_bytes_max, Traffic traffic)
+    : traffic_(traffic),
+      queue_bytes_max_(queue_bytes_max),
+      least_bytes_(queue_bytes_max / (traffic == Traffic::live ? least_windows_per_queue
+                                                               : least_late_windows_per_queue) +
+                   1),
+      window_bytes_(least_bytes_),
       ceiling_bytes_(ceiling_max * queue_bytes_max) {}
 
 void SendWindow::add(std::size_t bytes, Uptime came) {
@@ -50,6 +58,11 @@ void SendWindow::on_acked(std::uint64_t count, Uptime now) {
   acked_bytes_ += bytes;
   measure(took, now);
   resize(bytes, now);
+  if (const Duration waited = took - round_trip_;
+      traffic_ == Traffic::late && waited > timing::queue_length) {
+    RARE_PATH("writer: a side stream gives way");
+    rests_until_ = now + std::min(rests_per_wait * waited, timing::late_rest_max);
+  }
 }
 
 void SendWindow::measure(Duration took, Uptime now) {
@@ -73,12 +86,12 @@ void SendWindow::measure(Duration took, Uptime now) {
 void SendWindow::resize(std::uint64_t newly_acked_bytes, Uptime now) {
   using Seconds = std::chrono::duration<double>;
   const Seconds travel = 2 * round_trip_;
-  const Seconds span = travel + timing::queue_length;
+  const Seconds span = travel + timing::queue_length / (traffic_ == Traffic::late ? 2 : 1);
   lately_acked_bytes_ *= span / (span + (now - std::exchange(acked_at_, now)));
   lately_acked_bytes_ += static_cast<double>(newly_acked_bytes);
   const auto travelling = static_cast<std::size_t>(lately_acked_bytes_ * (travel / span));
-  const std::size_t queued = static_cast<std::size_t>(lately_acked_bytes_) - travelling +
-                             queue_bytes_max_ / least_windows_per_queue + 1;
+  const std::size_t queued =
+      static_cast<std::size_t>(lately_acked_bytes_) - travelling + least_bytes_;
   ceiling_bytes_ = std::min(ceiling_bytes_ + newly_acked_bytes / acked_per_byte_regained,
                             ceiling_max * queue_bytes_max_);
   window_bytes_ = std::min(travelling + std::min(queued, queue_bytes_max_), ceiling_bytes_);
@@ -96,7 +109,8 @@ bool SendWindow::has_room(std::uint64_t held, std::uint64_t sent) const {
 Uptime SendWindow::next_at(bool deaf) const {
   if (released_ == acked_ + unacked_.size()) return never;
   if (!deaf && (phase_ == Phase::draining || on_their_way() >= ceiling_bytes_)) return never;
-  if (has_room(acked_, released_)) return long_ago;
+  if (has_room(acked_, released_)) return rests_until_;
+  if (traffic_ == Traffic::late) return never;
   return paced_to_ + unacked_[released_ - acked_].after;
 }
 

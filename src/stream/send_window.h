@@ -17,8 +17,12 @@ class SendWindow {
   // A tenth of a second of a group at full load.
   static constexpr std::size_t usual_bytes = 1 << 20;
 
+  // P12. Late records have no pace to keep. Their stream rests whenever it meets a long queue, so
+  // that the live streams, which share its link, get what they need.
+  enum class Traffic : std::uint8_t { live, late };
+
   // The window is never more than `queue_bytes_max` beyond what its round trips need.
-  explicit SendWindow(std::size_t queue_bytes_max);
+  explicit SendWindow(std::size_t queue_bytes_max, Traffic traffic = Traffic::live);
 
   // Batches are numbered from 1, in this order. `came` is when its last record did.
   void add(std::size_t bytes, Uptime came);
@@ -33,6 +37,7 @@ class SendWindow {
   // Whether the batches after `held`, up to `sent`, leave room for one more. Neither is acked.
   bool has_room(std::uint64_t held, std::uint64_t sent) const;
 
+  std::size_t bytes() const { return window_bytes_; }
   std::uint64_t released() const { return released_; }
   std::uint64_t waiting_bytes() const { return added_bytes_ - bytes_through(released_); }
 
@@ -56,7 +61,9 @@ class SendWindow {
   void measure(Duration took, Uptime now);
   void resize(std::uint64_t newly_acked_bytes, Uptime now);
 
+  Traffic traffic_;
   std::size_t queue_bytes_max_;
+  std::size_t least_bytes_;
   std::size_t window_bytes_;
   std::size_t ceiling_bytes_;  // On what goes at the pace.
   std::deque<Unacked> unacked_;
@@ -66,6 +73,7 @@ class SendWindow {
   std::uint64_t added_bytes_ = 0;
   Uptime came_ = long_ago;
   Uptime paced_to_ = long_ago;
+  Uptime rests_until_ = long_ago;
 
   Phase phase_ = Phase::timing;
   Duration round_trip_{};

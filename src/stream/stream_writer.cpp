@@ -34,7 +34,8 @@ StreamWriter::StreamWriter(Network& network, Options options)
             .with_side = options.with_side,
             .answers_for_causes = true,
             .of_a_rival = options.of_a_rival},
-      window_(options.window_bytes),
+      window_(options.window_bytes,
+              options.side ? SendWindow::Traffic::late : SendWindow::Traffic::live),
       wanted_(std::move(options.claims)) {
   sort_unique(wanted_);
   follow(options.roster);
@@ -97,8 +98,9 @@ bool StreamWriter::lacks_config() const {
 
 // Such a stream may send no batch for long. Its replicas must still know where to find its writer.
 bool StreamWriter::idles() const {
-  if (state_ != State::open || finishing_ || acked_ != sent_.count) return false;
-  if (open_.side) return true;
+  if (state_ != State::open || may_finish()) return false;
+  if (open_.side) return acked_ == window_.released();  // It may be giving way.
+  if (acked_ != sent_.count) return false;
   const Stream* own = config_->find(stream_);
   return config_->settings.kind == DatasetKind::archive && own != nullptr && !own->claims.empty();
 }

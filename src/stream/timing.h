@@ -18,6 +18,9 @@ constexpr Duration refusal_lasts_max = 16 * poll_after;
 // through a late turn.
 constexpr Duration queue_length = 50ms;
 
+// An outage looks like a very long queue, and must not make a side stream rest for as long again.
+constexpr Duration late_rest_max = 500ms;
+
 // A stream whose oldest unacked records came this long ago measures its round trip again, but not
 // more often than the second span allows.
 constexpr Duration stream_far_behind = 1s;

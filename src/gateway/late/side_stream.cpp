@@ -73,7 +73,12 @@ std::optional<std::vector<Parcel>> SideStream::on_message(NodeId from,
 bool SideStream::has_room() const {
   return drafts_.unacked_batches() < unacked_batches_max &&
          writer_->window().has_room(writer_->acked(), writer_->sent().count) &&
-         drafts_.open().bytes() < Parcel::bytes_max / 2;
+         drafts_.open().bytes() < batch_bytes() / 2;
+}
+
+// A live batch may have to wait for the whole of one.
+std::size_t SideStream::batch_bytes() const {
+  return std::min(writer_->window().bytes(), Parcel::bytes_max);
 }
 
 void SideStream::log(const Offer& offer, Instant base, std::uint32_t layout, const Arrival& arrival,
@@ -86,11 +91,16 @@ void SideStream::log(const Offer& offer, Instant base, std::uint32_t layout, con
   logged_through_ = std::max(logged_through_, base);
   Link unused;
   draft.reject(offer, base, verdict_when_late(offer.flags), layout, unused);
-  if (draft.bytes() >= Parcel::bytes_max) send_all();
+  if (draft.bytes() >= batch_bytes()) send_all();
 }
 
 void SideStream::log(Parcel& parcel, Instant frontier) {
   CHECK(is_open(), "a parcel is logged with no side stream");
+  if (writer_->window().bytes() < Parcel::bytes_max) {
+    return parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t layout) {
+      log(offer, base, layout, parcel.arrival, frontier);
+    });
+  }
   send_all();
   Draft& draft = drafts_.open();
   draft.start(draft.number(), frontier_ = frontier);
@@ -124,8 +134,7 @@ Uptime SideStream::on_turn() {
     if (context_.now.steady < silent_until_) return silent_until_;
     silent_until_ = context_.now.steady + deaf_polls_every * context_.grace();
   }
-  const bool due =
-      context_.now.steady >= send_at_ || drafts_.open().bytes() >= Parcel::bytes_max / 2;
+  const bool due = context_.now.steady >= send_at_ || drafts_.open().bytes() >= batch_bytes() / 2;
   if (due) send_all();
   writer_->set_logging_time(logging_time());
   return std::min(writer_->on_turn(context_.now), drafts_.open().empty() ? never : send_at_);

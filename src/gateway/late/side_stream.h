@@ -56,6 +56,7 @@ class SideStream {
   const Outbox& drafts() const { return drafts_; }
 
  private:
+  std::size_t batch_bytes() const;
   Instant logging_time() const;
   bool has_stream() const { return writer_ && writer_->state() == StreamWriter::State::open; }
 

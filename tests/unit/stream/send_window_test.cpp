@@ -141,6 +141,40 @@ TEST(ABacklog, FillsAWayThatHasBecomeLong) {
   EXPECT_LE(way.worst_lag, way.round_trip + Way::period);
 }
 
+// A link of 2 MB/s, of which a live stream takes three quarters.
+TEST(ALateBacklog, TakesWhatALiveStreamLeavesAndHardlyDelaysIt) {
+  struct Flow {
+    SendWindow window;
+    std::vector<Uptime> acked_at;
+    std::size_t acked = 0;
+  };
+  Flow live{SendWindow(SendWindow::usual_bytes)};
+  Flow late{SendWindow(SendWindow::usual_bytes, SendWindow::Traffic::late)};
+  constexpr std::size_t live_bytes = 6'000;
+  constexpr std::size_t late_bytes = 16'000;
+  constexpr Duration per_byte = 500ns;
+  const Uptime start{1h};
+  Uptime free_at = start;
+  Duration worst_lag{};
+  for (int each = 0; each < 1000; ++each) late.window.add(late_bytes, start);
+  for (Uptime now = start; now < start + 20s; now += 1ms) {
+    if ((now - start) % 4ms == 0ns) live.window.add(live_bytes, now);
+    for (auto [flow, bytes] : {std::pair(&live, live_bytes), std::pair(&late, late_bytes)}) {
+      while (flow->acked < flow->acked_at.size() && flow->acked_at[flow->acked] <= now)
+        ++flow->acked;
+      flow->window.on_acked(flow->acked, now);
+      while (flow->window.next_at(false) <= now) {
+        flow->window.release(now);
+        free_at = std::max(free_at, now) + static_cast<std::int64_t>(bytes) * per_byte;
+        flow->acked_at.push_back(free_at + 1ms);
+      }
+    }
+    worst_lag = std::max(worst_lag, now - (start + static_cast<std::int64_t>(live.acked) * 4ms));
+  }
+  EXPECT_LE(worst_lag, 150ms);
+  EXPECT_GE(late.acked * late_bytes, 5'000'000U);  // Half of what was to spare.
+}
+
 TEST(AWayThatTurnsSlow, AddsOnlyItsOwnDelay) {
   Way way(40'000);
   way.width = 10;
