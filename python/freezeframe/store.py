@@ -31,18 +31,22 @@ Tags = Optional[Mapping[str, str]]
 _Read = TypeVar("_Read", bound=Callable[..., Any])
 
 
-def connect(cluster: Path | None = None, *, tz: str | None = None, warn: bool = True) -> Store:
+def connect(
+    cluster: Path | None = None, *, tz: str | None = None, warn: bool = True,
+    with_late: bool = False
+) -> Store:
     """Opens the cluster that the file describes; by default, $FREEZEFRAME_CLUSTER.
 
     An instant that names no zone is in `tz`, or else in the local zone. Each read looks for
     gaps, late records and values in doubt, and gives a DataWarning of any. `warn=False` spares it
-    those further requests, for a program that looks for them itself.
+    those further requests, for a program that looks for them itself. `with_late` is the default of
+    each read that takes it.
     """
     cluster = cluster or os.environ.get("FREEZEFRAME_CLUSTER")
     if not cluster:
         raise Invalid("give a cluster file, or set FREEZEFRAME_CLUSTER")
     _native.check_cluster_file(os.fspath(cluster))
-    return Store(os.path.abspath(cluster), tz or "", warn)
+    return Store(os.path.abspath(cluster), tz or "", warn, with_late)
 
 
 Derive = Union[str, Sequence[str], Mapping[str, str]]
@@ -114,8 +118,11 @@ class Store:
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
-    def __init__(self, cluster: str, zone: str, warns: bool = True) -> None:
+    def __init__(
+        self, cluster: str, zone: str, warns: bool = True, with_late: bool = False
+    ) -> None:
         self._cluster = cluster
+        self._with_late = with_late
         self._warns = warns
         self._zone = zone
         self._sources: dict[str, Source] = {}
@@ -128,7 +135,7 @@ class Store:
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
         derive: Derive = (), classes: Classes = (),
-        with_late: bool = False, revision: Instant | None = None,
+        with_late: bool | None = None, revision: Instant | None = None,
         aliases: Derive = (), long: bool = False
     ) -> Picture:
         """What each sensor showed at an instant."""
@@ -167,7 +174,7 @@ class Store:
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
         derive: Derive = (), classes: Classes = (),
-        with_late: bool = False, revision: Instant | None = None,
+        with_late: bool | None = None, revision: Instant | None = None,
         aliases: Derive = (), long: bool = False, every: Duration | None = None
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`.
@@ -191,7 +198,7 @@ class Store:
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (), classes: Classes = (),
-        with_late: bool = False, revision: Instant | None = None,
+        with_late: bool | None = None, revision: Instant | None = None,
         aliases: Derive = (), every: Duration | None = None
     ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
@@ -220,7 +227,7 @@ class Store:
         dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (), classes: Classes = (),
-        with_late: bool = False, revision: Instant | None = None,
+        with_late: bool | None = None, revision: Instant | None = None,
         aliases: Derive = ()
     ) -> Events:
         """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
@@ -237,7 +244,7 @@ class Store:
     def rank(
         self, start: Instant, end: Instant, *, where: str, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s", derive: Derive = (),
-        classes: Classes = (), with_late: bool = False, revision: Instant | None = None,
+        classes: Classes = (), with_late: bool | None = None, revision: Instant | None = None,
         aliases: Derive = ()
     ) -> Table:
         """The sensors that met a condition such as "v? < 200", by how far each went past it."""
@@ -263,10 +270,10 @@ class Store:
     @_following_the_name
     def changes(
         self, start: Instant | None = None, *, cursor: str | None = None, to: Instant | None = None,
-        follow: bool = False, with_late: bool = False, partition: str | tuple[int, int] = "0/1",
-        dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
-        channels: Sensors = None, counts: bool = False, classes: Classes = (),
-        aliases: Derive = (), long: bool = False
+        follow: bool = False, with_late: bool | None = None,
+        partition: str | tuple[int, int] = "0/1", dataset: str = "live", sensors: Sensors = None,
+        tags: Tags = None, wait: Duration = "1s", channels: Sensors = None, counts: bool = False,
+        classes: Classes = (), aliases: Derive = (), long: bool = False
     ) -> Changes:
         """Every record after `start`, or after the batch that gave `cursor`, once, in batches.
 
@@ -282,14 +289,14 @@ class Store:
                        for each in (start, to))
         part = partition if isinstance(partition, str) else "{}/{}".format(*partition)
         return Changes(_native.ChangeFeed(source.reader, first, cursor or "", last, follow,
-                                          with_late, part, options), long)
+                                          self._shows_late(with_late), part, options), long)
 
     @_following_the_name
     def gaps(
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, classes: Classes = (),
-        with_late: bool = False, revision: Instant | None = None
+        with_late: bool | None = None, revision: Instant | None = None
     ) -> Table:
         """Where sensors missed reports, or their gateway was away.
 
@@ -300,7 +307,7 @@ class Store:
         options = _options(classes, wait, replica, sensors, tags, channels, current_names)
         span = self._span(start, end, source, options)
         return read_gaps(source, span, self._view(source, span[1], options, with_late, revision),
-                         with_late or revision is not None)
+                         self._shows_late(with_late) or revision is not None)
 
     @_following_the_name
     def rejected(
@@ -419,11 +426,14 @@ class Store:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _shows_late(self, with_late: bool | None) -> bool:
+        return self._with_late if with_late is None else with_late
+
     def _view(
-        self, source: Source, end: int, options: _native.ReadOptions, with_late: bool,
+        self, source: Source, end: int, options: _native.ReadOptions, with_late: bool | None,
         revision: Instant | None, where: Sequence[str] = ()
     ) -> _native.ReadOptions:
-        if revision is None and not with_late:
+        if revision is None and not self._shows_late(with_late):
             return options
         given = None if revision is None else self._nanos(revision, source, options)
         return source.reader.with_revision(end, options, given, where)

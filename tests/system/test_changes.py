@@ -188,3 +188,12 @@ def test_python_follows_through_an_outage(trio: Cluster) -> None:
     save(trio, "b", 2)
     rest = store.changes(cursor=batch.cursor, to=now(), wait="60s")
     assert [value for batch in rest if len(batch) for value in batch["v"]] == [2]
+
+
+def test_a_connection_may_default_to_the_view_with_late_records(trio: Cluster) -> None:
+    start = now(-5)
+    assert verdict(trio, record("a", time=now(-2))) == "late"
+    store, end = ff.connect(trio.file, with_late=True, warn=False), now()
+    assert len(store.at(end, wait="60s")) == len(store.range(start, end).load()) == 1
+    assert sum(map(len, store.changes(start, to=end, wait="60s"))) == 1
+    assert len(store.at(end, with_late=False)) == 0
