@@ -22,3 +22,19 @@ A merge does not combine two trees of rollups: it takes all of one replica's. If
 A node knows no units, so each float that stays within a turn is also summed as an angle, in radians and in degrees. That can more than double a cell. The other way was to send the units to every group.
 
 Rollups are never evicted. A thousand windows open about three files each, which from an object store would take many seconds.
+
+## Late records
+
+Rollups at first left the late log out, so a backlog was gone past the retention: a summary counted 246 of 480 delivered records.
+
+| Option | Why, or why not |
+|---|---|
+| Add late records to the leaf of their base time | That leaf may have been written before they come, and files never change. Each replica would also have a different set of them by then, so their files would differ. |
+| Never expire the late log | A sensor that is always late would fill the disk. |
+| **Roll an entry up in the leaf in which it falls due** | That is the later of its base time and its logging stamp, which is when it expires. Every replica has the same entries for a leaf, and none is missed however old it is. |
+
+A late row may so be in any later leaf. Each file above the leaves has, for each child, the span of a sensor's late base times with their totals. A summary opens the later roots, and goes down only where that span is cut by a window. Each row also has the bounds of its logging stamps, so a revision is exact or refused.
+
+The rows are in bands under ids that no sensor has, so the format needs no feature level. Release 0.8.0 would garble those bands in a file that it put above them. But it also drops `Rollups::late_from` from the base, and then no summary uses them.
+
+The simulator now repeats each summary with a revision. Its third seed found that the first version left out a sensor that had only late records, since it asked only for the sensors in the base's picture. Now the file's own bands say whom to read.

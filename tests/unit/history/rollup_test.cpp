@@ -302,6 +302,73 @@ TEST_P(Rollup, ThatIsDamagedEverywhereDoesNotStopTheRetention) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rollup, testing::Range<std::uint64_t>(1, 4));
 
+// The traffic's late records are up to 20 ms from their batches, on either side.
+class LateRollups : public Rollup {
+ protected:
+  LateRollups() {
+    traffic.config.revisions_from = beginning_of_time;
+    Config keepers = traffic.config;
+    keepers.settings.retention = keepers.settings.rollup = std::nullopt;
+    keeper.configure(keepers);
+    reconfigure();
+  }
+
+  SummaryQuery any_query(Instant revision) {
+    const std::int64_t steps = (traffic.frontier() - start) / every;
+    const std::int64_t first = traffic.below(steps - 9);
+    const auto points = static_cast<std::uint32_t>(1 + traffic.below(9));
+    const std::int64_t last = first + points * (1 + traffic.below((steps - first) / points));
+    return {start + first * every, start + last * every, points, {}, {}, revision};
+  }
+};
+
+TEST_P(LateRollups, GiveWhatTheLateLogGaveThroughRestarts) {
+  traffic.with_channel_plans = true;  // For its bad data.
+  for (int round = 0; round < 10; ++round) {
+    live(3);
+    rig.stop();
+    rig.disk.lose_power(traffic.below(INT64_MAX));
+    rig.restart();
+  }
+  live(2);
+  ASSERT_GT(rig->horizon(), start + 100ms);
+  ASSERT_TRUE(rollups_of(rig).roots.front().has_children());
+  for (int round = 0; round < 60; ++round) expect_same(rig, any_query(traffic.frontier() - 1ns));
+  const SummaryQuery all{start, start + 100ms, 1, {}, {}, traffic.frontier() - 1ns};
+  expect_same(rig, all);
+  EXPECT_NE(lines_of(all, rig.ask(all).value()),
+            lines_of(all, rig.ask(SummaryQuery{all.from, all.to}).value()));
+}
+
+TEST_P(LateRollups, GiveAnOldRevisionExactlyOrNotAtAll) {
+  live(30);
+  int answered = 0;
+  for (int round = 0; round < 60; ++round) {
+    const SummaryQuery query = any_query(start + 1ms * traffic.below(200));
+    if (has_expired(query)) continue;
+    ++answered;
+    expect_same(rig, query);
+  }
+  EXPECT_GT(answered, 30);
+}
+
+TEST_P(LateRollups, AreNotClaimedForWhatAnEarlierReleaseRolledUp) {
+  live(15);
+  rig.stop();
+  Base base = base_of(rig);
+  base.rollups.late_from = end_of_time;
+  ASSERT_TRUE(TwinFile(folder_of(rig), base_name).save(serialize(base)));
+  rig.restart();
+  live(20);
+  const Instant upgraded = round_up(base.rollups.through, every);
+  ASSERT_GT(rig->horizon(), upgraded + 50ms);
+  const Instant revision = traffic.frontier() - 1ns;
+  EXPECT_TRUE(has_expired(SummaryQuery{upgraded - 1ms, upgraded + 50ms, 1, {}, {}, revision}));
+  expect_same(rig, {upgraded, upgraded + 50ms, 5, {}, {}, revision});
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LateRollups, testing::Range<std::uint64_t>(1, 4));
+
 // Three replicas with the same blocks, which have yet to get a retention.
 class RollupOfDamage : public Rollup {
  protected:
