@@ -99,7 +99,8 @@ const ClusterFile& Admin::cluster() const { return link_->cluster(); }
 CatalogPtr Admin::cached() const { return link_->cached(); }
 Error Admin::explain(Error error) const { return link_->explain(std::move(error)); }
 void Admin::keep_entries() { link_->keep_entries(); }
-std::vector<SharedBytes> Admin::entries() { return link_->entries(); }
+std::vector<SharedBytes> Admin::entries() { return directory::unpacked(link_->entries()); }
+std::vector<SharedBytes> Admin::stored_entries() { return link_->entries(); }
 bool Admin::stale() const { return link_->stale(); }
 
 bool Admin::recall(std::span<const SharedBytes> log, Duration wait) {

@@ -60,6 +60,7 @@ class Admin {
   // The directory's whole log, if the first was called before anything was fetched.
   void keep_entries();
   std::vector<SharedBytes> entries();
+  std::vector<SharedBytes> stored_entries();  // Many are packed, and so far smaller.
 
   // If the directory has not given all within `wait`, this goes by such a log for the rest.
   bool recall(std::span<const SharedBytes> log, Duration wait);

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "client/gateway_spool.h"
 #include "client/timing.h"
+#include "directory/packing.h"
 #include "formats/characters.h"
 #include "runtime/descriptor.h"
 #include "runtime/files/whole_file.h"
@@ -46,10 +47,16 @@ std::size_t take_parts(ByteSpan bytes, std::uint64_t first, std::vector<SharedBy
 }
 
 bool are_of_one_log(std::span<const SharedBytes> one, std::span<const SharedBytes> other) {
-  const auto [left, right] = std::ranges::mismatch(one, other, [](const auto& a, const auto& b) {
-    return std::ranges::equal(a.span(), b.span());
-  });
+  const auto [left, right] = std::ranges::mismatch(one, other, {}, directory::checksum_of_entry,
+                                                   directory::checksum_of_entry);
   return left == one.end() || right == other.end();
+}
+
+// A packed entry cannot follow on from the plain forms of those before it.
+bool are_stored_alike(std::span<const SharedBytes> one, std::span<const SharedBytes> other) {
+  const std::size_t common = std::min(one.size(), other.size());
+  return std::ranges::equal(one.first(common), other.first(common), std::ranges::equal,
+                            &SharedBytes::span, &SharedBytes::span);
 }
 
 }  // namespace
@@ -116,7 +123,7 @@ void CatalogCopy::keep() {
     fs::last_write_time(path_, fs::file_time_type::clock::now(), error);
     if (!error) return;
   }
-  const std::vector<SharedBytes> entries = admin_.entries();
+  const std::vector<SharedBytes> entries = admin_.stored_entries();
   if (append(entries)) return;
   if (const auto former = read_catalog_copy(path_); former && !are_of_one_log(*former, entries))
     set_aside();
@@ -139,7 +146,7 @@ bool CatalogCopy::append(const std::vector<SharedBytes>& entries) {
   if (::pread(file.get(), added.data(), added.size(), static_cast<off_t>(size_)) !=
           std::ssize(added) ||
       take_parts(added, version_, theirs) != added.size() ||
-      !are_of_one_log(theirs, std::span(entries).subspan(version_)))
+      !are_stored_alike(theirs, std::span(entries).subspan(version_)))
     return false;
   // Its partner is ahead. But at a start, the directory may have lost the rest.
   if (version_ + theirs.size() > entries.size()) return is_known;

@@ -184,26 +184,29 @@ bool DirectoryClient::recall(std::span<const SharedBytes> log) {
   const std::vector<SharedBytes>& own = entries();
   const std::size_t common = std::min(own.size(), log.size());
   for (std::size_t nth = 0; nth < common; ++nth) {
-    if (!std::ranges::equal(own[nth].span(), log[nth].span())) return false;
+    if (checksum_of_entry(own[nth]) != checksum_of_entry(log[nth])) return false;
   }
   offered_max_ = 0;
+  // Release 0.8.0 keeps every entry plain, and a packed one cannot follow on from those.
+  if (log.size() > common) takes_packed_ = false;
   return std::ranges::all_of(log.subspan(common),
                              [this](const SharedBytes& entry) { return take(entry).has_value(); });
 }
 
-Result<> DirectoryClient::take(const SharedBytes& encoded) {
-  const Result<Entry> entry = deserialize<Entry>(encoded.span());
+Result<> DirectoryClient::take(const SharedBytes& stored) {
+  const Result<Entry> entry =
+      deserialize<Entry>(chains_.unpack(stored).value_or(SharedBytes()).span());
   if (!entry) {
     return fail(
         ErrorCode::invalid,
         "entry {} of the catalogue cannot be read; this program may be older than the nodes",
         catalog_->version + 1);
   }
-  last_checksum_ = checksum(encoded.span());
+  last_checksum_ = checksum_of_entry(stored);
   if (catalog_->version == 0) first_checksum_ = last_checksum_;
   if (std::exchange(shared_, false)) catalog_ = std::make_shared<Catalog>(*catalog_);
   TRY(apply_entry(*entry, *catalog_));
-  if (entries_) entries_->push_back(encoded);
+  if (entries_) entries_->push_back(stored);
   return {};
 }
 
@@ -270,7 +273,10 @@ void DirectoryClient::survey(Now now) {
 }
 
 void DirectoryClient::send(NodeId to, DirectoryMessage::Body body) {
-  if (auto* ask = std::get_if<AskEntries>(&body)) ask->pass_on = detours_;
+  if (auto* ask = std::get_if<AskEntries>(&body)) {
+    ask->pass_on = detours_;
+    ask->takes_packed = takes_packed_;
+  }
   // Another life must make no change for this client, but its entries show what has happened.
   const Life life = std::holds_alternative<AskEntries>(body) ? Life{} : catalog_->life;
   network_.send(peer_of(to), {directory_group, DirectoryMessage{id_, std::move(body)}, life});

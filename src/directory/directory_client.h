@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/host.h"
+#include "directory/packing.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
@@ -50,7 +51,7 @@ class DirectoryClient final : public Machine {
   // It changes only while `busy`.
   const Catalog& catalog() const { return *catalog_; }
 
-  // From now on, keeps each entry that it fetches.
+  // From now on, keeps each entry that it fetches, as it is stored.
   void keep_entries() {
     if (!entries_) entries_.emplace();
   }
@@ -72,7 +73,7 @@ class DirectoryClient final : public Machine {
   void note_page(const Entries& entries, Now now);
   bool is_final(Changed& answer, Now now);
   bool is_of_another_life(const Entries& entries) const;
-  Result<> take(const SharedBytes& encoded);
+  Result<> take(const SharedBytes& stored);
   void give_up_on(NodeId replica, Now now);
   Nodes known_replicas() const;
   bool is_overdue(Now now) const;
@@ -85,6 +86,8 @@ class DirectoryClient final : public Machine {
   std::shared_ptr<Catalog> catalog_ = std::make_shared<Catalog>();
   std::uint64_t first_checksum_ = 0;  // Of the entries that it has.
   std::uint64_t last_checksum_ = 0;
+  EntryChains chains_;
+  bool takes_packed_ = true;
   bool shared_ = false;
   std::optional<std::vector<SharedBytes>> entries_;
   std::optional<Error> trouble_;

@@ -39,21 +39,28 @@ class DirectoryService::Impl {
 
   Uptime on_turn(Now now) {
     editors_network_.on_turn(now.steady);
-    const Uptime next = log_.follow(now);
+    Uptime next = log_.follow(now);
+    if (std::exchange(restarts_seen_, log_.restarts()) != log_.restarts()) {
+      editor_.reset();
+      replay_ = {};
+    }
+    if (!editor_) replay_.take_some(log_.entries());
+    if (!editor_ && !replay_.has_failed && replay_.catalog.version < log_.entries().size())
+      next = now.steady;
     const Config* config = replica_.current();
     if (config == nullptr || !contains(config->replicas(), node_)) {
-      editor_.reset();
+      step_down();
       return next;
     }
     if (editor_ &&
         (editor_->deposed() || now.steady >= followed_at_ + directory::timing::give_way_after)) {
       RARE_PATH("directory: the writer steps down");
-      editor_.reset();
+      step_down();
       vacant_at_ = now.steady + directory::timing::writer_lost_after;
     }
     if (editor_ && is_stuck(*editor_, now)) {
       RARE_PATH("directory: a writer that cannot follow the log gives way");
-      editor_.reset();
+      step_down();
       vacant_at_ = now.steady + directory::timing::give_way_after;
       // Every disk may be as slow, and then somebody must get there in the end.
       patience_ = std::min(2 * patience_, directory::timing::stuck_after_max);
@@ -63,7 +70,7 @@ class DirectoryService::Impl {
       if (const Uptime turn = turn_to_write(*config, now); now.steady < turn) {
         return std::min(next, turn);
       }
-      editor_.emplace(node_, editors_network_, log_, config->replicas(), random_());
+      editor_.emplace(node_, editors_network_, log_, replay_, config->replicas(), random_());
       writer_.reset();
       followed_at_ = unstuck_at_ = now.steady;
     }
@@ -89,6 +96,12 @@ class DirectoryService::Impl {
       return change->withdrawn.has_value();
     const auto* ask = std::get_if<AskEntries>(&message.body);
     return ask != nullptr ? ask->pass_on : is_one_of<PutReport, AskReports>(message.body);
+  }
+
+  void step_down() {
+    const bool may_be_ahead = editor_ && !editor_->is_settled();
+    editor_.reset();
+    if (may_be_ahead) replay_ = {};
   }
 
   bool hears_writer(Now now) const {
@@ -133,7 +146,8 @@ class DirectoryService::Impl {
     if (request.after) {
       answer.last_skipped = log_.checksum_of(*request.after);
       answer.after = *request.after;
-      answer.entries = log_.page(answer.after);
+      answer.entries =
+          request.takes_packed ? log_.page(answer.after) : log_.plain_page(answer.after);
     }
     send(from, id, std::move(answer));
   }
@@ -196,6 +210,8 @@ class DirectoryService::Impl {
   directory::DetouringNetwork editors_network_{network_};
   directory::Detour detour_{network_};
   directory::EntryLog log_;
+  std::uint64_t restarts_seen_ = 0;
+  directory::Replay replay_;
   std::mt19937_64 random_;
   directory::ReportBoard board_;
 

@@ -27,7 +27,7 @@ class DirectoryService {
   void on_disconnect(Peer peer, Now now);
   Uptime on_turn(Now now);
 
-  // Those that this replica knows to be delivered. They only ever grow.
+  // Those that this replica knows to be delivered, as they are stored. They only ever grow.
   const std::vector<SharedBytes>& entries() const;
   bool is_writer(Now now) const;
 

@@ -26,17 +26,9 @@ constexpr std::size_t unacked_bytes_max = 4 << 20;
 
 constexpr std::size_t entry_size_max = batch_size_max - 1024;
 
-// About a millisecond of work, after which the node's live replicas get a turn.
-constexpr std::size_t replay_bytes_per_turn = 128 << 10;
-
-// Every other entry of a client's has a time or an edit.
-Changed::Trace trace_of(const Entry& entry) {
-  return entry.edits.empty() && !entry.time ? Changed::Trace::withdrawn : Changed::Trace::entry;
-}
-
 }  // namespace
 
-Editor::Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster,
+Editor::Editor(NodeId node, Network& network, EntryLog& log, Replay& replay, const Nodes& roster,
                std::uint64_t seed)
     : node_(node),
       network_(network),
@@ -46,7 +38,8 @@ Editor::Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster
                         .slot = directory_slot,
                         .nonce = Nonce{seed},
                         .owner = fmt::format("node {}", raw(node))}),
-      reconciler_(network) {}
+      reconciler_(network),
+      replay_(replay) {}
 
 bool Editor::in_charge() const { return has_slot() && log_.stream() == writer_.stream(); }
 
@@ -54,6 +47,10 @@ bool Editor::deposed() const {
   if (!contains(writer_.replicas(), node_)) return true;
   if (has_slot()) return log_.stream() > writer_.stream();
   return writer_.state() != StreamWriter::State::opening;
+}
+
+bool Editor::is_settled() const {
+  return writer_.unacked().empty() && catalog_.version <= log_.entries().size();
 }
 
 void Editor::submit(Peer from, RequestId id, AskChange asked) {
@@ -85,7 +82,11 @@ Uptime Editor::on_turn(Now now) {
   if (!in_charge()) return writer_.on_turn(now);
   Uptime next = never;
   if (catalog_.version < log_.entries().size()) {
-    replay_some();
+    replay_.take_some(log_.entries());
+    CHECK(!replay_.has_failed, "the directory's own log replays");
+    next = now.steady;
+  } else if (!std::exchange(has_recalled_, true)) {
+    reconciler_.recall(replay_.losses);
     next = now.steady;
   } else if (writer_.unacked().empty() && reconciler_.due() <= now.steady) {
     // The reconciler acts on other groups, so it must see nothing that may yet be undone.
@@ -110,7 +111,7 @@ Uptime Editor::on_turn(Now now) {
 std::deque<Editor::Request>::iterator Editor::next_request(Now now) {
   return std::ranges::find_if(requests_, [&](Request& request) {
     const Change& change = request.asked.change;
-    if (served_.contains(request.id) || request.asked.withdrawn == true ||
+    if (replay_.served.contains(request.id) || request.asked.withdrawn == true ||
         (may_give_ids(change) && !awaits_a_name(catalog_, change) && !request.silent_group()))
       return true;
     request.waits_until = std::min(request.waits_until, now.steady + timing::groups_awaited);
@@ -150,22 +151,10 @@ Result<> Editor::may_give_ids(const Change& change) const {
   return {};
 }
 
-void Editor::replay_some() {
-  const std::vector<SharedBytes>& entries = log_.entries();
-  for (std::size_t bytes = 0; catalog_.version < entries.size() && bytes < replay_bytes_per_turn;) {
-    const ByteSpan encoded = entries[catalog_.version].span();
-    const Result<Entry> entry = deserialize<Entry>(encoded);
-    CHECK(entry && apply_entry(*entry, catalog_), "the directory's own log replays");
-    served_.emplace(entry->request, trace_of(*entry));
-    reconciler_.recall(*entry);
-    bytes += encoded.size();
-  }
-}
-
 bool Editor::serve(Request& request, Now now) {
   const std::uint64_t batch = writer_.sent().count + 1;
   Result<> outcome;
-  if (served_.contains(request.id)) {
+  if (replay_.served.contains(request.id)) {
     RARE_PATH("directory: a change is asked for again");
   } else if (request.asked.withdrawn == true) {
     outcome = write({.request = request.id}, now);
@@ -175,10 +164,10 @@ bool Editor::serve(Request& request, Now now) {
     if (!has_waited && !request.tied.empty()) return false;
   }
   if (writer_.sent().count < batch) writer_.send(writer_.sent().seal, {}, now);
-  const auto served = served_.find(request.id);
+  const auto served = replay_.served.find(request.id);
   replies_.push_back({batch, request.from, request.id,
                       outcome ? std::nullopt : std::optional(outcome.error()),
-                      served != served_.end() ? served->second : Changed::Trace::none});
+                      served != replay_.served.end() ? served->second : Changed::Trace::none});
   return true;
 }
 
@@ -262,13 +251,14 @@ Result<> Editor::make_change(Request& request, Now now) {
 // The seal never moves, so the store never rewrites these batches and the group never forgets
 // their streams.
 Result<> Editor::write(const Entry& entry, Now now) {
-  const BatchContent content{.edits = serialize(entry)};
+  BatchContent content{.edits = serialize(entry)};
   if (content.edits.size() > entry_size_max) {
     return fail(ErrorCode::invalid, "the change takes {} bytes, and the limit is {}; split it",
                 content.edits.size(), entry_size_max);
   }
-  CHECK(apply_entry(entry, catalog_), "a decided edit applies");
-  served_.emplace(entry.request, trace_of(entry));
+  CHECK(replay_.take(entry), "a decided edit applies");
+  if (writer_.config()->level >= FeatureLevel::release_0_9)
+    content.edits = replay_.chains.pack(entry, std::move(content.edits));
   writer_.send(writer_.sent().seal, content, now);
   reconciler_.notice(entry, catalog_);
   return {};

@@ -5,6 +5,7 @@
 
 #include "directory/entry_log.h"
 #include "directory/reconciler.h"
+#include "directory/replay.h"
 #include "stream/stream_writer.h"
 
 namespace freezeframe::directory {
@@ -14,7 +15,9 @@ namespace freezeframe::directory {
 // cannot tell otherwise.
 class Editor {
  public:
-  Editor(NodeId node, Network& network, EntryLog& log, const Nodes& roster, std::uint64_t seed);
+  // It brings `replay` up to date, and then adds its own entries to it as it sends them.
+  Editor(NodeId node, Network& network, EntryLog& log, Replay& replay, const Nodes& roster,
+         std::uint64_t seed);
 
   // Dropped if too many wait; the client repeats it.
   void submit(Peer from, RequestId id, AskChange asked);
@@ -27,6 +30,9 @@ class Editor {
   // It has the slot, and the log has every entry of the writers before it.
   bool in_charge() const;
   bool deposed() const;
+
+  // Otherwise `replay` has entries that may never be delivered.
+  bool is_settled() const;
 
   std::vector<std::string> troubles(Now now) const { return reconciler_.troubles(now); }
 
@@ -52,7 +58,6 @@ class Editor {
 
   std::deque<Request>::iterator next_request(Now now);
   Result<> may_give_ids(const Change& change) const;
-  void replay_some();
   bool serve(Request& request, Now now);  // False if it must first wait for groups.
   Result<> make_change(Request& request, Now now);
   Result<> check_tied_groups(Request& request, const Edits& edits);
@@ -64,8 +69,9 @@ class Editor {
   EntryLog& log_;
   StreamWriter writer_;
   Reconciler reconciler_;
-  Catalog catalog_;
-  std::map<RequestId, Changed::Trace> served_;
+  Replay& replay_;
+  const Catalog& catalog_ = replay_.catalog;
+  bool has_recalled_ = false;
   std::deque<Request> requests_;
   std::deque<Reply> replies_;
 };

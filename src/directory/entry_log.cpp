@@ -1,6 +1,7 @@
 #include "directory/entry_log.h"
 
 #include "base/check.h"
+#include "directory/packing.h"
 #include "directory/timing.h"
 
 namespace freezeframe::directory {
@@ -18,6 +19,9 @@ Uptime EntryLog::follow(Now now) {
   auto stream = std::ranges::lower_bound(config->streams, stream_, {}, &Stream::id);
   if (stream != config->streams.end() && stream->closed && taken_ > stream->cut.count) {
     entries_.clear();
+    checksums_.clear();
+    plain_after_.reset();
+    ++restarts_;
     taken_ = 0;
     stream = config->streams.begin();
   }
@@ -51,12 +55,14 @@ void EntryLog::take(const Batch& batch) {
   BatchContent content;
   CHECK(decode_batch(batch, content), "a delivered batch decodes");
   ++taken_;
-  if (!content.edits.empty()) entries_.emplace_back(std::move(content.edits));
+  if (content.edits.empty()) return;
+  checksums_.push_back(checksum_of_entry(entries_.emplace_back(std::move(content.edits))));
+  plain_after_.reset();
 }
 
 std::optional<std::uint64_t> EntryLog::checksum_of(std::uint64_t number) const {
   if (number == 0 || number > entries_.size()) return std::nullopt;
-  return checksum(entries_[number - 1].span());
+  return checksums_[number - 1];
 }
 
 std::vector<SharedBytes> EntryLog::page(std::uint64_t after) const {
@@ -67,6 +73,21 @@ std::vector<SharedBytes> EntryLog::page(std::uint64_t after) const {
     size += page.back().size();
   }
   return page;
+}
+
+const std::vector<SharedBytes>& EntryLog::plain_page(std::uint64_t after) {
+  static const std::vector<SharedBytes> none;
+  if (after >= entries_.size()) return none;
+  if (std::exchange(plain_after_, after) == after) return plain_page_;
+  plain_page_.clear();
+  EntryChains chains;
+  std::size_t size = 0;
+  for (std::uint64_t next = after; next < entries_.size() && size < page_size; ++next) {
+    Result<SharedBytes> plain = chains.unpack_at(entries_, next);
+    if (!plain) break;
+    size += plain_page_.emplace_back(std::move(*plain)).size();
+  }
+  return plain_page_;
 }
 
 }  // namespace freezeframe::directory

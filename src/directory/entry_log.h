@@ -8,7 +8,7 @@
 namespace freezeframe::directory {
 
 // The group has one slot, so its streams follow one another, and their batches are in one order.
-// Entries stay encoded: only the writer and the clients need a Catalog.
+// Entries stay as they are stored, so many are packed.
 class EntryLog {
  public:
   EntryLog(Standing& replica, Store& store) : replica_(replica), store_(store) {}
@@ -26,6 +26,10 @@ class EntryLog {
 
   // The entries that follow `after`, as many as make one message.
   std::vector<SharedBytes> page(std::uint64_t after) const;
+  const std::vector<SharedBytes>& plain_page(std::uint64_t after);
+
+  // It rises whenever a forced recovery has taken entries away.
+  std::uint64_t restarts() const { return restarts_; }
 
   std::optional<std::uint64_t> checksum_of(std::uint64_t number) const;  // From 1.
 
@@ -33,6 +37,11 @@ class EntryLog {
   Standing& replica_;
   Store& store_;
   std::vector<SharedBytes> entries_;
+  std::vector<std::uint64_t> checksums_;  // Each poll of each client needs two.
+  // After an edit, every gateway asks for the same page.
+  std::optional<std::uint64_t> plain_after_;
+  std::vector<SharedBytes> plain_page_;
+  std::uint64_t restarts_ = 0;
   StreamId stream_{1};
   std::uint64_t taken_ = 0;  // Batches of that stream.
   bool reading_ = false;

@@ -23,6 +23,7 @@ using HeldUntil = std::unordered_map<std::string_view, Instant>;
 // Two groups fix their changes apart, and yet no name may pass to one sensor before it has left
 // another.
 Result<> find_last_held(const Dataset& dataset, HeldUntil& names, std::optional<SensorId> taker) {
+  if (names.empty()) return {};
   for (const LabelChange& change : dataset.label_changes) {
     const std::string& name = change.before.name;
     const auto until = names.find(name);

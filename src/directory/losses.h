@@ -14,6 +14,8 @@ class Losses {
   void on_status(NodeId from, GroupId group, GroupId anchor, const ReplicaStatus& status);
   // The same for a group that the catalogue lacks.
   void on_stray(GroupId group, const ReplicaStatus& status);
+  // In place of the entries that `earlier` was given.
+  void recall(const Losses& earlier) { issued_ = earlier.issued_; }
 
   // Whatever a group has agreed on, one of any majority shows.
   bool has_heard(GroupId group) const;

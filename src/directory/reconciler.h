@@ -28,8 +28,8 @@ class Reconciler {
   // `catalog` has just taken `entry`: looks soon at the groups that this concerns.
   void notice(const Entry& entry, const Catalog& catalog);
 
-  // Give it the entries of earlier writers, before any other call.
-  void recall(const Entry& entry) { losses_.on_entry(entry); }
+  // Give it one that has had the entries of earlier writers, before any call but `on_status`.
+  void recall(const Losses& earlier) { losses_.recall(earlier); }
 
   const Losses& losses() const { return losses_; }
   const LabelLosses& label_losses() const { return label_losses_; }

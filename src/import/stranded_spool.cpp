@@ -8,7 +8,7 @@
 #include "client/catalog_copy.h"
 #include "client/gateway_spool.h"
 #include "devices/sensor_choice.h"
-#include "directory/edit.h"
+#include "directory/packing.h"
 #include "formats/c37/capture.h"
 #include "formats/c37/data.h"
 #include "formats/characters.h"
@@ -321,7 +321,8 @@ Result<std::vector<ImportSource>> sources_in_spool(const fs::path& path,
     if (!spools.insert(spool).second) continue;
     for (const fs::path& folder : gateway::unused_spools(spool)) unused.insert(folder);
     for (const fs::path& copy : gateway::catalog_copies_in(spool)) {
-      if (const auto log = gateway::read_catalog_copy(copy)) add_lives(lives, *log);
+      if (const auto log = gateway::read_catalog_copy(copy))
+        add_lives(lives, directory::unpacked(*log));
     }
   }
   add_lives(lives, admin->entries());

@@ -32,7 +32,8 @@ bool keeps_less(const Cut& cut, const Cut& before) {
          holds_less(&Cut::rollup_holds);
 }
 
-void TieredDatasets::take(const SharedBytes& encoded) {
+void TieredDatasets::take(const SharedBytes& stored) {
+  const SharedBytes encoded = chains_.unpack(stored).value_or(SharedBytes());
   const Entry entry = deserialize<Entry>(encoded.span()).value_or(Entry());
   std::set<std::string> names;
   std::vector<std::string> dropped;
@@ -51,11 +52,11 @@ void TieredDatasets::take(const SharedBytes& encoded) {
   for (const std::string& name : names) {
     const auto present = present_.find(name);
     if (present == present_.end()) continue;
-    present->second.unsorted.push_back(encoded);
+    present->second.unsorted.push_back(stored);
     const auto tiered = tiered_.find(present->second.life);
     if (tiered == tiered_.end()) continue;
     for (const SharedBytes& each : std::exchange(present->second.unsorted, {}))
-      add(tiered->second, name, each);
+      add(tiered->second, name, present->second.chains.unpack(each).value_or(SharedBytes()));
     if (is_of_a_restore) start_afresh(tiered->second);
   }
   for (const std::string& name : dropped) {

@@ -1,7 +1,7 @@
 // The directory's log, sorted by dataset, for those that have a tier.
 #pragma once
 
-#include "directory/edit.h"
+#include "directory/packing.h"
 #include "tier/manifest.h"
 
 namespace freezeframe::tier {
@@ -25,7 +25,7 @@ struct DatasetEntries {
 
 class TieredDatasets {
  public:
-  void take(const SharedBytes& encoded);
+  void take(const SharedBytes& stored);
 
   const std::map<Life, DatasetEntries>& all() const { return tiered_; }
   // A restore is replaying old settings, and these must not be acted on.
@@ -34,12 +34,14 @@ class TieredDatasets {
  private:
   struct Present {
     Life life{};
-    std::vector<SharedBytes> unsorted;  // Until it has a tier.
+    std::vector<SharedBytes> unsorted;  // Until it has a tier. They are as they are stored.
+    directory::EntryChains chains;
   };
 
   static void add(DatasetEntries& dataset, const std::string& name, const SharedBytes& encoded);
   static void start_afresh(DatasetEntries& dataset);
 
+  directory::EntryChains chains_;
   std::map<std::string, Present> present_;
   std::map<Life, DatasetEntries> tiered_;
   std::map<std::string, std::vector<Life>> dropped_;

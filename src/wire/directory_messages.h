@@ -328,6 +328,7 @@ struct Changed {
 struct AskEntries {
   std::optional<std::uint64_t> after;  // If empty, only the version is wanted.
   bool pass_on = false;  // The writer has not answered, so a replica that hears it is to ask it.
+  bool takes_packed = false;  // Entries as they are stored. Release 0.8.0 reads only plain ones.
 };
 
 struct Entries {

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "base/thread_context.h"
 #include "wire/records_encoding.h"
 
 // The table is taken as rows of one record's values, and its columns are laid end to end for zstd.
@@ -27,14 +28,6 @@ void transpose(ByteSpan from, std::size_t rows, std::size_t columns, Bytes& to) 
     for (std::size_t column = 0; column < columns; ++column)
       out[column * rows + row] = in[row * columns + column];
   }
-}
-
-template <auto create, auto destroy>
-auto* context_of_this_thread() {
-  thread_local const std::unique_ptr<std::remove_pointer_t<decltype(create())>, decltype(destroy)>
-      context(create(), destroy);
-  CHECK(context != nullptr, "zstd has memory for a context");
-  return context.get();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Any change is refused with a reason, or comes to an entry that applies. Any entry is safe to try.
 #include "base/check.h"
 #include "directory/decide.h"
+#include "directory/packing.h"
 #include "forger.h"
 
 using namespace freezeframe;
@@ -47,6 +48,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     ask(catalog, forger.make<Change>());
     if (forger.byte() % 2 == 0) form(catalog);
   }
-  std::ignore = apply_entry(forger.make<Entry>(), catalog);
+  const auto forged = forger.make<Entry>();
+  std::ignore = apply_entry(forged, catalog);
+
+  Bytes stored = EntryChains().pack(forged, serialize(forged));
+  const Result<SharedBytes> plain = EntryChains().unpack(SharedBytes(stored));
+  CHECK(plain && std::ranges::equal(plain->span(), serialize(forged)), "an entry unpacks");
+  for (std::size_t nth = 0; nth + 1 < std::min<std::size_t>(size, 8); nth += 2)
+    stored[data[nth] % stored.size()] ^= data[nth + 1];
+  std::ignore = EntryChains().unpack(SharedBytes(stored));
   return 0;
 }

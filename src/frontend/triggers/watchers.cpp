@@ -80,7 +80,7 @@ void Watchers::run(const std::stop_token& stop) {
     const std::vector<SharedBytes> entries = std::exchange(unread_, {});
     lock.unlock();
     if (starts_again) datasets_.clear();
-    for (const SharedBytes& entry : entries) apply(entry);
+    for (const SharedBytes& entry : entries) apply(chains_.unpack(entry).value_or(SharedBytes()));
     match_watchers();
     lock.lock();
   }

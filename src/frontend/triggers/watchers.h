@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 
+#include "directory/packing.h"
 #include "frontend/triggers/watcher.h"
 #include "runtime/hooks.h"
 
@@ -40,7 +41,8 @@ class Watchers {
 
   const std::string cluster_file_;
   const std::filesystem::path folder_;
-  std::map<std::string, Known> datasets_;  // The thread's.
+  std::map<std::string, Known> datasets_;  // The thread's, and so is the next.
+  directory::EntryChains chains_;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -10,6 +10,8 @@
 namespace freezeframe::directory {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr SensorId sensor{0};
 
 // One sensor, and the config of its group.
