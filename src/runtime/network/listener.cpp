@@ -16,9 +16,12 @@ namespace {
 // Few, since under TLS each costs a handshake on this thread.
 constexpr int accepts_per_turn = 4;
 
-// Half the descriptors are kept for files and peers: a replica that cannot open a file stops.
+// Descriptors are kept for files and peers: a replica that cannot open a file stops.
+constexpr std::size_t descriptors_kept_max = 8192;
+
 std::size_t room_for_visitors() {
-  return std::min(Listener::visitors_max, descriptors_allowed() / 2);
+  const std::size_t allowed = descriptors_allowed();
+  return std::min(Listener::visitors_max, allowed - std::min(allowed / 2, descriptors_kept_max));
 }
 
 }  // namespace
