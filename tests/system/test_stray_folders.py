@@ -56,7 +56,9 @@ def test_a_lost_change_of_class_comes_back(cluster: Cluster) -> None:
     with directory_put_back(cluster):
         cluster("sensors", "a", "--move-to-class", "slow")
         stamp = eventually(lambda: sensors(at := save(cluster, "a", 2)) == ["a", "b"] and at)
-    eventually(lambda: sensors(stamp) == ["a", "b"], 20)
+    # A group cannot tell that change from a lost rename, so its span is given up.
+    eventually(lambda: cluster("at", stamp, "--class", "slow", expect=None).returncode == 4, 20)
+    eventually(lambda: sensors(save(cluster, "a", 3)) == ["a", "b"], 20)
 
 
 def test_so_does_one_to_a_class_that_the_sensor_had_been_in(trio: Cluster) -> None:
@@ -93,7 +95,7 @@ def records_of_a_lost_sensor(cluster: Cluster, lateness: str, is_stable: bool) -
         if is_stable:
             picture(cluster, stamp)
     cluster("recover", "--trust-disks")
-    return len(rows(cluster, "range", "@1", stamp, "--sensors", "lost-*"))
+    return len(rows(cluster, "range", "@1", stamp, "--sensors", "lost-*", "--current-names"))
 
 
 def test_a_lost_sensor_comes_back_with_each_of_its_groups(cluster: Cluster) -> None:
@@ -112,5 +114,6 @@ def test_recover_does_not_wait_out_a_long_lateness(cluster: Cluster) -> None:
         [saved] = write(cluster, record("c", True), args=("--class", "slow"))
     cluster("recover", "--trust-disks")
     cluster("dataset", "set", "live", "--class", "slow", "--lateness", "2ms")
-    [row] = rows(cluster, "range", "@1", saved["stamp"], "--sensors", "lost-*", "--class", "slow")
+    [row] = rows(cluster, "range", "@1", saved["stamp"], "--sensors", "lost-*", "--class", "slow",
+                 "--current-names")
     assert row["values"]["c1"] is True
