@@ -9,6 +9,7 @@
 #include "history/blocks/run.h"
 #include "readings.h"
 #include "real_files.h"
+#include "rewriting.h"
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage_bench {
@@ -346,7 +347,7 @@ int main(int argc, char** argv) {
   app.fallthrough()->require_subcommand(1);
   app.add_option("--dir", options.folder, "A new folder, deleted afterwards")->required();
   app.add_flag("--keep", options.keep, "With `past`: keep the folder, and use what is there");
-  app.add_option("--only", options.only, "With `past`: time the reads whose names have this");
+  app.add_option("--only", options.only, "With `past` or `rewrite`: time what has this name");
   app.add_option("--sensors", options.sensors);
   app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 25));
   app.add_flag("--phases", options.phases, "Sensors do not report in step");
@@ -359,6 +360,9 @@ int main(int argc, char** argv) {
       ->callback([&] { compare_sizes(options.folder, paths); })
       ->add_option("paths", paths);
   app.add_subcommand("squeeze", "Compression of a live batch")->callback([&] { squeeze(options); });
+  app.add_subcommand("rewrite", "The cost of rewriting a log into blocks")->callback([&] {
+    time_rewriting(options.folder, std::chrono::milliseconds(options.period_ms), options.only);
+  });
   app.add_subcommand("rollups", "One sensor's summary, once its records have expired")
       ->callback([&] { rollups(options); });
   app.add_subcommand("live", "The cost of a batch and of a recent picture")
