@@ -139,16 +139,16 @@ void TierChecker::check(const tier::Branch& branch, const tier::Cut& cut) const 
         BatchContent content;
         REQUIRE(decode_batch(batch, content), "{} has a malformed batch", what);
         checkpoint.latest.offer(content.saved, cut.at);
-        checkpoint.digest.records += std::ranges::count_if(content.saved.stamp, [&](Instant stamp) {
-          return stamp > base.at() && stamp <= cut.at;
-        });
+        checkpoint.digest->records += std::ranges::count_if(
+            content.saved.stamp,
+            [&](Instant stamp) { return stamp > base.at() && stamp <= cut.at; });
       }
     }
     for (const Stream& stream : head.config.streams)
       REQUIRE(counts[stream.id] == stream.cut.count, "{} lacks batches of its config", what);
     const std::size_t count = truth_.range(group, beginning_of_time, cut.at, {}).size();
-    REQUIRE(checkpoint.digest.records == count, "P4: {} has {} records for {}", what,
-            checkpoint.digest.records, count);
+    REQUIRE(checkpoint.digest->records == count, "P4: {} has {} records for {}", what,
+            checkpoint.digest->records, count);
     require_same(checkpoint.latest.rows(), truth_.picture(group, cut.at, {}), what);
   }
 }

@@ -4,32 +4,41 @@
 #include "wire/records_encoding.h"
 
 namespace freezeframe::storage {
+namespace {
+
+Result<Checkpoint> decode(Instant at, std::optional<DigestSum> digest, ByteSpan latest) {
+  Records rows;
+  if (!latest.empty()) TRY(decode_records(latest, rows));
+  return Checkpoint{at, digest, Latest(std::move(rows))};
+}
+
+}  // namespace
 
 Result<Checkpoint> Checkpoint::from(const CheckpointEntry& entry) {
-  Records rows;
-  if (!entry.latest.empty()) TRY(decode_records(entry.latest, rows));
-  return Checkpoint{entry.at, entry.digest, Latest(std::move(rows))};
+  return decode(entry.at, entry.digest, entry.latest);
 }
 
 CheckpointEntry Checkpoint::entry() const {
-  CheckpointEntry entry{at, digest, {}};
-  encode_records(latest.rows(), entry.latest);
-  return entry;
+  CHECK(digest, "P3: a base has its digest");
+  return {at, *digest, encoded(latest.rows())};
 }
 
-Result<std::vector<DigestSum>> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
-                                                   BatchReader& reader) {
+LogEntry Checkpoint::log_entry() const {
+  return digest ? LogEntry(entry()) : PictureEntry{at, encoded(latest.rows())};
+}
+
+Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
+                             BatchReader& reader) {
   CHECK(to >= at, "a checkpoint cannot go back");
-  std::vector<DigestSum> digests(batches.size());
   Records newcomers;
   for (std::size_t i = batches.size(); i-- > 0;) {
     const auto view = TRY(reader.view(batches[i]));
-    digest += digests[i] = digest_of(batches[i], *view, at, to);
+    if (digest) *digest += digest_of(*view, at, to);
     latest.offer(*view, to, {}, newcomers);
   }
   latest.admit(newcomers);
   at = to;
-  return digests;
+  return {};
 }
 
 Result<std::shared_ptr<const Checkpoint>> CheckpointRef::load(bool may_block) const {
@@ -43,8 +52,10 @@ Result<std::shared_ptr<const Checkpoint>> CheckpointRef::load(bool may_block) co
     entry = read_cached_entry(place);
   }
   if (!entry) return would_block();
-  return std::make_shared<const Checkpoint>(
-      TRY(Checkpoint::from(std::get<CheckpointEntry>(*entry))));
+  if (const auto* whole = std::get_if<CheckpointEntry>(&*entry))
+    return std::make_shared<const Checkpoint>(TRY(Checkpoint::from(*whole)));
+  const auto& picture = std::get<PictureEntry>(*entry);
+  return std::make_shared<const Checkpoint>(TRY(decode(picture.at, std::nullopt, picture.latest)));
 }
 
 }  // namespace freezeframe::storage

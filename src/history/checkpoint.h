@@ -9,16 +9,15 @@ namespace freezeframe::storage {
 
 struct Checkpoint {
   Instant at = beginning_of_time;
-  DigestSum digest;
+  std::optional<DigestSum> digest = DigestSum();  // Without it, `advance` hashes nothing.
   Latest latest;
 
   static Result<Checkpoint> from(const CheckpointEntry& entry);
-  CheckpointEntry entry() const;
+  CheckpointEntry entry() const;  // It must have its digest.
+  LogEntry log_entry() const;
 
-  // The batches have each record of (at, to] once. Returns what each has added to the digest. On
-  // failure this is left half done.
-  Result<std::vector<DigestSum>> advance(Instant to, const std::vector<BatchRef>& batches,
-                                         BatchReader& reader);
+  // The batches have each record of (at, to] once. On failure this is left half done.
+  Result<> advance(Instant to, const std::vector<BatchRef>& batches, BatchReader& reader);
 };
 
 // A checkpoint in memory, or else in the log.
@@ -26,6 +25,7 @@ struct CheckpointRef {
   Instant at;
   std::shared_ptr<const Checkpoint> loaded;
   EntryPlace place;
+  bool has_digest = true;
 
   // Fails as `overloaded` if it would have to block and may not.
   Result<std::shared_ptr<const Checkpoint>> load(bool may_block) const;

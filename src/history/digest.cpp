@@ -8,6 +8,7 @@
 #include "base/lanes.h"
 #include "base/vectorised.h"
 #include "history/blocks/prefetch.h"
+#include "history/blocks/run.h"
 
 // Every replica hashes every record, so the hash is one that runs down columns, eight records to
 // an instruction. Calling XXH3 for each record took a third of all the time that storage used.
@@ -99,6 +100,7 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     while (streak.count > 0) {
       const auto count = std::min<std::uint32_t>(streak.count, chunk_rows - rows_);
       spread(streak, count);
+      if (streak.values != nullptr) prefetch_bytes(streak.values + values_ahead, usual_values_size);
       add_values(streak.layout, streak.values, count);
       if (count == streak.count) return;
       streak = streak.part(count, streak.count);
@@ -127,6 +129,20 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
       set(logical_and_flags, pairs(records.logical, records.flags));
       set(time, ticks(records.time));
       add_values(&records.layouts[records.layout[first]], records.values_of(first).data(), count);
+      first += count;
+    }
+  }
+
+  void add(const RunColumns& run) {
+    const std::size_t size = size_of(*run.layout);
+    for (std::size_t first = run.first_own(); first < run.count;) {
+      const std::size_t count = std::min(run.count - first, chunk_rows - rows_);
+      spread(sensor_and_session, Column{raw(run.sensor)}, run.sessions, 32, first, count);
+      spread(seq, run.seqs, {}, 0, first, count);
+      spread(stamp, run.stamps, {}, 0, first, count);
+      spread(logical_and_flags, run.logicals, run.flags, 32, first, count);
+      spread(time, run.stamps, run.leads, 0, first, count);
+      add_values(run.layout, run.rows + first * size, count);
       first += count;
     }
   }
@@ -161,6 +177,27 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     return static_cast<std::uint32_t>(low) | std::uint64_t{high} << 32;
   }
 
+  // The word is `low + (high << shift)`, for so many of their rows from `first` on.
+  void spread(Word word, const Column& low, const Column& high, unsigned shift, std::size_t first,
+              std::size_t count) {
+    const auto on_line = [](const Column& column, std::uint64_t number) {
+      return column.is_line() ? number : 0;
+    };
+    const std::uint64_t step = on_line(low, low.step) + (on_line(high, high.step) << shift);
+    const std::uint64_t start = on_line(low, low.first) + (on_line(high, high.first) << shift);
+    Lanes entries = start + first * step + numbers_ * step;
+    std::uint64_t* __restrict to = &columns_[word][rows_];
+    for (std::size_t row = 0; row < count; row += lanes, entries += lanes * step)
+      std::memcpy(to + row, &entries, sizeof entries);
+    const auto add_listed = [&](const Column& column, unsigned by) {
+      if (column.is_line()) return;
+      const std::uint64_t* __restrict from = &column.entries[first];
+      for (std::size_t row = 0; row < count; ++row) to[row] += from[row] << by;
+    };
+    add_listed(low, 0);
+    add_listed(high, shift);
+  }
+
   // It sets whole vectors, and the next streak writes over the rows that were too many.
   void spread(const Streak& streak, std::size_t count) {
     const std::size_t first = rows_;
@@ -186,7 +223,6 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
 
   // Those of neighbouring streaks mostly lie end to end, and are then taken together.
   void add_values(const Layout* layout, const std::uint8_t* values, std::size_t count) {
-    if (values != nullptr) prefetch_bytes(values + values_ahead, usual_values_size);
     if (values != values_end_ || layout != layout_) take_values();
     if (layout != layout_) facts_ = facts_of(*(layout_ = layout));
     values_end_ = values + count * facts_.size;
@@ -223,34 +259,39 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     }
   }
 
-  // Two chains of 64 bits for each row, which differ in how they start. Eight vectors of them at a
-  // time keep the multipliers busy, and stay in registers.
+  // Two chains of 64 bits for each row, which differ in how they start.
+  template <std::size_t abreast>
+  void hash_from(std::size_t first) {
+    std::array<Lanes, abreast> low;   // NOLINT(*-member-init)
+    std::array<Lanes, abreast> high;  // NOLINT(*-member-init)
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < abreast; ++i) {
+      std::memcpy(&low[i], &columns_[seed][first + i * lanes], sizeof(Lanes));
+      high[i] = ~low[i];
+    }
+    for (std::size_t word = seed + 1; word < words; ++word) {
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < abreast; ++i) {
+        Lanes entries;
+        std::memcpy(&entries, &columns_[word][first + i * lanes], sizeof entries);
+        mix(low[i] += entries);
+        mix(high[i] += entries);
+      }
+    }
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < abreast; ++i) {
+      const Lanes counts = -((numbers_ + (first + i * lanes - rows_)) >> 63);
+      sums_.add(low[i], high[i], counts);
+    }
+  }
+
+  // Eight vectors of chains at a time keep the multipliers busy, and stay in registers.
   void hash() {
     constexpr std::size_t abreast = 4;
     take_values();
-    for (std::size_t first = 0; first < rows_; first += abreast * lanes) {
-      std::array<Lanes, abreast> low;   // NOLINT(*-member-init)
-      std::array<Lanes, abreast> high;  // NOLINT(*-member-init)
-#pragma GCC unroll 4
-      for (std::size_t i = 0; i < abreast; ++i) {
-        std::memcpy(&low[i], &columns_[seed][first + i * lanes], sizeof(Lanes));
-        high[i] = ~low[i];
-      }
-      for (std::size_t word = seed + 1; word < words; ++word) {
-#pragma GCC unroll 4
-        for (std::size_t i = 0; i < abreast; ++i) {
-          Lanes entries;
-          std::memcpy(&entries, &columns_[word][first + i * lanes], sizeof entries);
-          mix(low[i] += entries);
-          mix(high[i] += entries);
-        }
-      }
-#pragma GCC unroll 4
-      for (std::size_t i = 0; i < abreast; ++i) {
-        const Lanes counts = -((numbers_ + (first + i * lanes - rows_)) >> 63);
-        sums_.add(low[i], high[i], counts);
-      }
-    }
+    std::size_t first = 0;
+    for (; first + lanes < rows_; first += abreast * lanes) hash_from<abreast>(first);
+    if (first < rows_) hash_from<1>(first);
     rows_ = rows_with_values_ = 0;
   }
 
@@ -302,10 +343,8 @@ VECTORISED DigestSum digest_batch(const BatchView& batch, Instant after, Instant
   });
 }
 
-VECTORISED DigestSum digest_streaks(std::span<const Streak> streaks) {
-  return digest_given([&](auto& digester) {
-    for (const Streak& streak : streaks) digester.add(streak);
-  });
+VECTORISED DigestSum digest_run(const RunColumns& run) {
+  return digest_given([&](auto& digester) { digester.add(run); });
 }
 
 }  // namespace
@@ -314,13 +353,7 @@ DigestSum digest_of(const BatchView& batch, Instant after, Instant through) {
   return digest_batch(batch, after, through);
 }
 
-DigestSum digest_of(const BatchRef& ref, const BatchView& batch, Instant after, Instant through) {
-  const bool is_whole = ref.stamps.least > after && ref.stamps.greatest <= through;
-  return is_whole && ref.hashed.records == batch.saved() ? ref.hashed
-                                                         : digest_of(batch, after, through);
-}
-
-DigestSum digest_of(std::span<const Streak> streaks) { return digest_streaks(streaks); }
+DigestSum digest_of(const RunColumns& run) { return digest_run(run); }
 
 DigestSum digest_of(const Records& records, Instant after, Instant through) {
   return digest_table(records, after, through);

@@ -14,6 +14,8 @@ constexpr std::size_t least_step_bytes = 512 << 10;
 // A group of 6,000 sensors or more then keeps 8 MB of final batches in memory.
 constexpr std::size_t scale_max = 8;
 
+constexpr std::size_t digests_max = 256;
+
 std::size_t weight_of(const std::vector<BatchRef>& batches) {
   std::size_t weight = 0;
   for (const BatchRef& batch : batches) weight += batch.weight();
@@ -50,9 +52,9 @@ ReplicaStore::ReplicaStore(const HistoryShape& shape, const Folder& folder, Work
     } else if (const auto* end = std::get_if<EndEntry>(&found.entry)) {
       if (!log.damaged()) noted_final_ = std::max(noted_final_, end->final_through);
     } else if (const auto* saved = std::get_if<CheckpointEntry>(&found.entry)) {
-      if (checkpoints_.empty() || saved->at > checkpoints_.back().at) {
-        checkpoints_.push_back({saved->at, nullptr, found.place});
-      }
+      recover_checkpoint({saved->at, nullptr, found.place});
+    } else if (const auto* picture = std::get_if<PictureEntry>(&found.entry)) {
+      recover_checkpoint({picture->at, nullptr, found.place, false});
     }
   }
   install(std::make_shared<const Base>(std::move(base)), std::move(checkpoint));
@@ -63,6 +65,11 @@ ReplicaStore::ReplicaStore(const HistoryShape& shape, const Folder& folder, Work
   } else {
     checkpoints_.clear();
   }
+}
+
+void ReplicaStore::recover_checkpoint(CheckpointRef found) {
+  if (checkpoints_.empty() || found.at > checkpoints_.back().at)
+    checkpoints_.push_back(std::move(found));
 }
 
 Instant ReplicaStore::whole_through(const Config* committed) const {
@@ -156,11 +163,13 @@ void ReplicaStore::forget(StreamId stream) {
                 [&](const SensorTails::Progress& progress) { return progress.stream == stream; });
 }
 
-CheckpointRef ReplicaStore::checkpoint_before(Instant at) const {
-  if (at >= edge->at) return {edge->at, edge, {}};
+CheckpointRef ReplicaStore::checkpoint_before(Instant at, bool only_picture) const {
+  if (at >= edge->at && (edge->digest || only_picture))
+    return {edge->at, edge, {}, edge->digest.has_value()};
   auto past = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
   while (past != checkpoints_.begin()) {
-    if ((--past)->place.ordinal < log.synced_ordinal()) return *past;
+    if ((--past)->place.ordinal < log.synced_ordinal() && (past->has_digest || only_picture))
+      return *past;
   }
   return base_checkpoint_;
 }
@@ -173,7 +182,7 @@ Folder ReplicaStore::all_files() const {
 Sources ReplicaStore::sources_at(Instant at) const {
   Sources sources = sources_of({});
   if (at < base->at()) return sources;
-  sources.before = checkpoint_before(at);
+  sources.before = checkpoint_before(at, true);
   if (sources.before.at == at) return sources;
   sources.batches = index.overlapping(sources.before.at, at);
   if (at <= edge->at) {
@@ -181,7 +190,7 @@ Sources ReplicaStore::sources_at(Instant at) const {
     const auto next = std::ranges::upper_bound(checkpoints_, at, {}, &CheckpointRef::at);
     const bool old = next != checkpoints_.end() && next->place.ordinal < log.synced_ordinal() &&
                      (sources.batches.empty() || !sources.batches.back().recent);
-    sources.after = old ? *next : CheckpointRef{edge->at, edge, {}};
+    sources.after = old ? *next : checkpoint_before(edge->at, true);
   }
   return sources;
 }
@@ -189,6 +198,35 @@ Sources ReplicaStore::sources_at(Instant at) const {
 Sources ReplicaStore::sources_of(std::vector<BatchRef> batches) const {
   return {
       .tree = tree(), .before = base_checkpoint_, .batches = std::move(batches), .caches = caches_};
+}
+
+Sources ReplicaStore::sources_for_checkpoint(Instant at) const {
+  Sources sources = sources_of({});
+  sources.before = checkpoint_before(at);
+  if (sources.before.at < at) sources.batches = index.overlapping(sources.before.at, at);
+  return sources;
+}
+
+Sources ReplicaStore::sources_for_digest(Instant at) const {
+  Sources sources = sources_of({});
+  if (at < base->at()) return sources;
+  sources.before = checkpoint_before(at);
+  if (const auto past = digests_.upper_bound(at);
+      past != digests_.begin() && std::prev(past)->first > sources.before.at) {
+    const auto& [instant, digest] = *std::prev(past);
+    sources.before = {instant, std::make_shared<const Checkpoint>(Checkpoint{instant, digest})};
+  }
+  if (sources.before.at < at) sources.batches = index.overlapping(sources.before.at, at);
+  return sources;
+}
+
+void ReplicaStore::note_digest(Instant at, const DigestSum& digest) {
+  if (at <= base->at()) return;
+  digests_.emplace(at, digest);
+  if (digests_.size() <= digests_max) return;
+  // Every other one goes, so the rest still span the log.
+  for (auto each = digests_.begin(); each != digests_.end() && std::next(each) != digests_.end();)
+    each = std::next(digests_.erase(each));
 }
 
 // An outline has an entry or two for each sensor, and should be far smaller than its section.
@@ -321,6 +359,7 @@ bool ReplicaStore::advance_tails() {
 
 bool ReplicaStore::advance_edge() {
   if (edge_job_ || edge->at >= settled) return false;
+  follow_edge_hashes();
   const std::size_t step_bytes = least_step_bytes * scale();
   const Instant to = index.weight_between(edge->at, settled) > step_bytes
                          ? *index.cut(edge->at, step_bytes)
@@ -331,9 +370,7 @@ bool ReplicaStore::advance_edge() {
     return false;
   }
   reader.stay_in_memory(SIZE_MAX);
-  const auto digests = unshared(edge).advance(to, batches, reader);
-  CHECK(digests, "a batch that was checked does not decode");
-  for (std::size_t i = 0; i < batches.size(); ++i) index.add_hashed(batches[i], (*digests)[i]);
+  CHECK(unshared(edge).advance(to, batches, reader), "a batch that was checked does not decode");
   weight_in_edge_ =
       index.added_weight() - std::min(index.added_weight(), index.weight_between(to, end_of_time));
   return to < settled;
@@ -346,26 +383,44 @@ void ReplicaStore::advance_edge_in_job() {
       std::max(weight_of(index.overlapping(edge->at, edge->at + 1ns)), 4 * shape.checkpoint_bytes);
   const Instant to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
   const std::vector<BatchRef> batches = index.overlapping(edge->at, to);
-  struct Step {
-    Checkpoint next;
-    std::vector<DigestSum> digests;
-  };
   edge_job_ = true;
   jobs.run(
       Lane::query,
-      [from = edge, to, batches]() -> Result<Step> {
-        Step step{*from};
+      [from = edge, to, batches]() -> Result<Checkpoint> {
+        Checkpoint next = *from;
         BatchReader reader;
-        step.digests = TRY(step.next.advance(to, batches, reader));
-        return step;
+        TRY(next.advance(to, batches, reader));
+        return next;
       },
-      [this, batches](Result<Step> step) {
+      [this](Result<Checkpoint> next) {
         edge_job_ = false;
-        if (!step) return on_failed(step.error());
-        if (step->next.at <= edge->at) return;
-        edge = std::make_shared<Checkpoint>(std::move(step->next));
-        for (std::size_t i = 0; i < batches.size(); ++i)
-          index.add_hashed(batches[i], step->digests[i]);
+        if (!next) return on_failed(next.error());
+        if (next->at > edge->at) edge = std::make_shared<Checkpoint>(std::move(*next));
+      });
+}
+
+// The edge does not wait to regain its digest. Jobs hash the log until the rest is in memory.
+void ReplicaStore::follow_edge_hashes() {
+  if (!edge_hashes || *edge_hashes == edge->digest.has_value() || digest_job_) return;
+  if (edge->digest) return unshared(edge).digest.reset();
+  Sources sources = sources_for_digest(edge->at);
+  reader.stay_in_memory(least_step_bytes * scale());
+  if (const Result<DigestSum> digest = digest_in_log(sources, reader, edge->at)) {
+    unshared(edge).digest = *digest;
+    return;
+  }
+  digest_job_ = true;
+  jobs.run(
+      Lane::upkeep,
+      [sources = std::move(sources), at = edge->at] {
+        BatchReader reader;
+        return digest_in_log(sources, reader, at);
+      },
+      [this, at = edge->at](const Result<DigestSum>& digest) {
+        digest_job_ = false;
+        if (!digest) return on_failed(digest.error());
+        note_digest(at, *digest);
+        follow_edge_hashes();
       });
 }
 
@@ -376,7 +431,8 @@ void ReplicaStore::save_checkpoint() {
   const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
   if (edge->at <= last || index.weight_between(last, edge->at) < gap) return;
   weight_in_checkpoint_ = weight_in_edge_;
-  checkpoints_.push_back({edge->at, nullptr, log.append(edge->entry())});
+  checkpoints_.push_back(
+      {edge->at, nullptr, log.append(edge->log_entry()), edge->digest.has_value()});
   checkpoint_size_ = checkpoints_.back().place.size;
 }
 
@@ -423,6 +479,7 @@ void ReplicaStore::install(std::shared_ptr<const Base> next, Checkpoint checkpoi
   base_checkpoint_ = {base->at(), std::make_shared<const Checkpoint>(std::move(checkpoint)), {}};
   if (edge->at < base->at()) edge = std::make_shared<Checkpoint>(*base_checkpoint_.loaded);
   while (!checkpoints_.empty() && checkpoints_.front().at <= base->at()) checkpoints_.pop_front();
+  digests_.erase(digests_.begin(), digests_.upper_bound(base->at()));
   settled = std::max(settled, base->at());
   index.raise_base(base->streams);
   follow_moves();

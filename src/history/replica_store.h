@@ -60,6 +60,9 @@ class ReplicaStore {
   // They change in place unless a job shares them.
   std::shared_ptr<Checkpoint> edge;
   std::shared_ptr<SensorTails> sensor_tails;
+  // Whether the edge keeps its digest. It need not if the log will be rewritten, which hashes every
+  // record anyway. Until that is known, the edge stays as it is.
+  std::optional<bool> edge_hashes;
 
   // Every batch that reaches no further is delivered. One whose seal equals the frontier may not
   // be.
@@ -98,6 +101,11 @@ class ReplicaStore {
   Sources sources_at(Instant at) const;
   Sources sources_of(std::vector<BatchRef> batches) const;
 
+  // For `checkpoint_at` of an instant that is not beneath the base, and for `digest_in_log`.
+  Sources sources_for_checkpoint(Instant at) const;
+  Sources sources_for_digest(Instant at) const;
+  void note_digest(Instant at, const DigestSum& digest);  // It is final. Later ones build on it.
+
   // The sections of the log with saved records in this span, if they have been made.
   SectionList sections_in(TimeSpan span) const;
 
@@ -112,8 +120,9 @@ class ReplicaStore {
   // If that is at or past the horizon, it leaves out those that were logged by then.
   Instant last_logged(Instant through);
 
-  // The latest checkpoint that is at or before `at`, which must not be beneath the base.
-  CheckpointRef checkpoint_before(Instant at) const;
+  // The latest checkpoint that is at or before `at`, which must not be beneath the base. It has its
+  // digest, unless only its picture is wanted.
+  CheckpointRef checkpoint_before(Instant at, bool only_picture = false) const;
 
   // Delivered batches that the sensor tails lack: about `bytes_max` of each stream at most.
   std::vector<BatchRef> not_in_tails(std::size_t bytes_max = SIZE_MAX) const;
@@ -167,6 +176,8 @@ class ReplicaStore {
   bool advance_tails();
   bool advance_edge();
   void advance_edge_in_job();
+  void follow_edge_hashes();
+  void recover_checkpoint(CheckpointRef found);
 
   std::vector<MoveInLog> moves_in_log_;
   std::set<MovedSensor> false_moves_;
@@ -180,10 +191,12 @@ class ReplicaStore {
   std::uint64_t synced_at_last_turn_ = 0;
   CheckpointRef base_checkpoint_;
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
+  std::map<Instant, DigestSum> digests_;   // Some that were worked out on demand.
   std::size_t checkpoint_size_ = 0;
   Instant noted_final_ = beginning_of_time;
   Instant final_at_last_call_ = beginning_of_time;
   bool edge_job_ = false;
+  bool digest_job_ = false;
   bool tails_job_ = false;
 };
 

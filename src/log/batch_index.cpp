@@ -135,11 +135,6 @@ void BatchIndex::add(const BatchEntry& entry, const EntryPlace& place,
   recent_bytes_ += added.weight();
 }
 
-void BatchIndex::add_hashed(const BatchRef& batch, const DigestSum& more) {
-  BatchRef* own = find(batch.stream, batch.number);
-  if (own != nullptr && own->checksum == batch.checksum) own->hashed += more;
-}
-
 void BatchIndex::skip(const SkipEntry& entry, const EntryPlace& place) {
   StreamState& state = find_or_add(entry.stream);
   CHECK(state.batches.empty(), "only a clock stream can skip");

@@ -26,8 +26,7 @@ struct BatchRef {
   std::uint32_t saved = 0;
   EntryPlace place;
   std::shared_ptr<const BatchView> recent;  // Kept at least until it is synced.
-  DigestSum hashed;      // Of those of its records that the edge has passed in this run.
-  bool checked = false;  // Its streaks were, as it came in this run.
+  bool checked = false;                     // Its streaks were, as it came in this run.
 
   // Its size; but even an empty batch costs memory here, and time at a start.
   std::size_t weight() const { return std::max<std::size_t>(place.size, weight_min); }
@@ -73,7 +72,6 @@ class BatchIndex {
   std::size_t weight() const { return weight_; }
 
   void add(const BatchEntry& entry, const EntryPlace& place, std::shared_ptr<const BatchView> view);
-  void add_hashed(const BatchRef& batch, const DigestSum& more);  // If it is still here.
   void skip(const SkipEntry& entry, const EntryPlace& place);
   void discard(const EndEntry& entry);
   void relocate(StreamId stream, std::uint64_t number,

@@ -58,7 +58,13 @@ struct CheckpointEntry {
   Bytes latest;  // The picture, encoded; or nothing if it is empty.
 };
 
-using LogEntry = std::variant<BatchEntry, SkipEntry, EndEntry, CheckpointEntry>;
+// A checkpoint with no digest. Release 0.8.0 refuses a log that has one.
+struct PictureEntry {
+  Instant at = beginning_of_time;
+  Bytes latest;
+};
+
+using LogEntry = std::variant<BatchEntry, SkipEntry, EndEntry, CheckpointEntry, PictureEntry>;
 
 struct EntryFrame {
   // Counts entries over the log's whole life. A recycled file's old entries are still well formed,

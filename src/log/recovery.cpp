@@ -68,6 +68,7 @@ class Recovery {
     }
     if (auto* batch = std::get_if<BatchEntry>(&*entry)) batch->batch.body = {};
     if (auto* checkpoint = std::get_if<CheckpointEntry>(&*entry)) checkpoint->latest = Bytes();
+    if (auto* picture = std::get_if<PictureEntry>(&*entry)) picture->latest = Bytes();
     log_.entries.push_back({std::move(*entry),
                             {use.segment, frame.ordinal, static_cast<std::uint32_t>(frame.offset),
                              static_cast<std::uint32_t>(frame.size)}});

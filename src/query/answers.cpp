@@ -78,9 +78,7 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const PictureQu
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const DigestQuery& query) {
-  if (query.at >= sources.tree.base().at()) {
-    return TRY(checkpoint_at(sources, reader, query.at)).digest;
-  }
+  if (query.at >= sources.tree.base().at()) return TRY(digest_in_log(sources, reader, query.at));
   if (!reader.may_block()) return would_block();
   DigestSum digest;
   TRY(sources.tree.with_block_at(query.at, [&](Block& block) -> Result<> {

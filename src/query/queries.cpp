@@ -258,7 +258,8 @@ Result<Sources> Queries::gather(const PictureQuery& query) const {
 }
 
 Result<Sources> Queries::gather(const DigestQuery& query) const {
-  return gather(PictureQuery{query.at});
+  TRY(check_kept(query.at, query.at));
+  return store_.sources_for_digest(query.at);
 }
 
 Result<Sources> Queries::gather(const RangeQuery& query) const {
@@ -370,6 +371,13 @@ void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
   Result<Sources> gathered = std::visit([this](const auto& kind) { return gather(kind); }, query);
   if (!gathered) return done(fail(gathered.error()));
   if (Result<> added = add_late_log(query, *gathered); !added) return done(fail(added.error()));
+  if (const auto* digest = std::get_if<DigestQuery>(&query); digest != nullptr) {
+    done = [this, at = digest->at, is_final = digest->at <= store_.settled,
+            done = std::move(done)](Result<QueryAnswer> answer) {
+      if (answer && is_final) store_.note_digest(at, std::get<DigestSum>(answer->body));
+      done(std::move(answer));
+    };
+  }
   auto shared = std::make_shared<const Query>(std::move(query));
   std::shared_ptr<const Query> narrowed = shared;
   std::optional<SensorId> page_end;

@@ -168,7 +168,7 @@ using OneSpread = FloatSpread<std::int32_t, std::uint32_t>;
 // one, in any order. Returns false, having done nothing, for others.
 constexpr int floats_bits = 9;
 constexpr std::size_t floats_at_once = 1 << floats_bits;
-constexpr std::size_t floats_min = 8;
+constexpr std::size_t floats_min = 2;
 bool add_if_alike(Aggregate& into, const OneSpread& spread, double sum) {
   constexpr int fraction_bits = 23;
   constexpr int spread_max = 28 - floats_bits;

@@ -1,20 +1,17 @@
 #include "history/blocks/block_writer.h"
 
+#include <bit>
+
 #include "base/check.h"
-#include "history/blocks/prefetch.h"
 #include "history/late/late_part.h"
 
 namespace freezeframe::storage {
 namespace {
 
-// An archive's batches may each span all of its time, and every pass then reads them all. So a pass
-// takes at least this much, and holds at most twice as much.
-constexpr Amount pass_size{1 << 20, 32 << 20};
+// A slice grows with a large picture only up to this.
+constexpr Amount slice_size_max{1 << 20, 32 << 20};
 
 constexpr std::size_t small_record_bytes = 64;
-
-// A try at cutting a slice looks at every sensor.
-constexpr std::size_t tries_per_slice = 16;
 
 // A run of 512 sampled values takes a third less for each than one of 64.
 std::size_t run_length_for(const HistoryShape& shape, const Records& picture) {
@@ -30,97 +27,85 @@ std::size_t run_length_for(const HistoryShape& shape, const Records& picture) {
 
 }  // namespace
 
+Instant roundest_in(Instant least, Instant greatest) {
+  const std::int64_t low = least.time_since_epoch().count() - 1;
+  const std::int64_t high = greatest.time_since_epoch().count();
+  const std::uint64_t step = std::bit_floor(static_cast<std::uint64_t>(low ^ high));
+  return Instant(Duration(high & ~static_cast<std::int64_t>(step - 1)));
+}
+
 BlockWriter::BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint)
-    : shape_(shape),
-      checkpoint_(checkpoint),
-      run_length_(run_length_for(shape, checkpoint.latest.rows())),
-      slicer_(checkpoint.latest.rows()) {
+    : shape_(shape), checkpoint_(checkpoint), slicer_(checkpoint.latest.rows()) {
+  CHECK(checkpoint.digest, "a block starts from a digest");
   file_.contents.version = raw(shape.format);
   file_.contents.from = checkpoint.at;
 }
 
-// A slice repeats the picture before it, so it grows with the number of sensors. If the picture's
-// records are large, a slice's own must still take about as much room.
-Amount BlockWriter::slice_size() const {
-  const Amount carried = slicer_.in_picture();
-  const std::size_t matching =
-      carried.bytes > page_values_max ? carried.bytes / small_record_bytes : 0;
-  return {std::max({shape_.slice_records, run_length_ * carried.records,
-                    std::min(matching, pass_size.records)}),
-          std::max(std::clamp(shape_.block_bytes / 4, page_values_max, pass_size.bytes),
-                   carried.bytes)};
-}
-
 void BlockWriter::add_all(Instant to, const Records& records) {
-  to_ = to;
   slicer_.add(records);
-  finish();
+  cut_slices(to);
 }
 
+// An archive's batches may each span all of its time, so a block has a limit of its own.
 Result<> BlockWriter::add_saved(Instant to, const std::vector<BatchRef>& batches,
                                 BatchReader& reader) {
-  CHECK(to >= checkpoint_.at && slices_.empty(), "a block is one span, from its checkpoint on");
-  to_ = to;
+  const Instant after = checkpoint_.at;
+  CHECK(to >= after, "a block is one span, from its checkpoint on");
+  const Amount limit{shape_.block_bytes / 6 + 1, 3 * shape_.block_bytes};
   std::vector<const BatchRef*> by_least_stamp;
-  by_least_stamp.reserve(batches.size());
-  for (const BatchRef& batch : batches) by_least_stamp.push_back(&batch);
+  double weight = 0;
+  for (const BatchRef& batch : batches) {
+    if (!batch.stamps.meets(after, to)) continue;
+    by_least_stamp.push_back(&batch);
+    weight += static_cast<double>(batch.weight());
+  }
   std::ranges::stable_sort(by_least_stamp, {},
                            [](const auto* batch) { return batch->stamps.least; });
-  for (Instant reached = checkpoint_.at; reached < to_;) {
-    reached = TRY(add_pass(reached, by_least_stamp, reader));
-    add_full_slices(reached);
+  Amount kept = limit;  // More is kept only if it has one stamp.
+  double added = 0;
+  for (const BatchRef* batch : by_least_stamp) {
+    if (batch->stamps.least > to) break;
+    added += static_cast<double>(batch->weight());
+    TRY(slicer_.add(*batch, reader, after, to, added / weight));
+    if (!slicer_.waiting().reaches(kept + Amount{kept.records / 4, kept.bytes / 4})) continue;
+    to = slicer_.cut(limit).stamps.greatest;
+    slicer_.drop_after(to);
+    kept = {std::max(limit.records, slicer_.waiting().records),
+            std::max(limit.bytes, slicer_.waiting().bytes)};
   }
-  finish();
+  if (slicer_.waiting().reaches(limit)) {
+    RARE_PATH("a block ends early");
+    const Amount least{limit.records - limit.records / 3, limit.bytes - limit.bytes / 3};
+    to = roundest_in(slicer_.cut(least).stamps.greatest, slicer_.cut(limit).stamps.greatest);
+    slicer_.drop_after(to);
+  }
+  cut_slices(to);
   return {};
 }
 
-// Adds as many of the records after that instant as fit in memory. Returns how far it got.
-Result<Instant> BlockWriter::add_pass(Instant after, const std::vector<const BatchRef*>& batches,
-                                      BatchReader& reader) {
-  Instant through = to_;
-  Amount when_tried;
-  Amount when_trimmed;
-  for (const BatchRef* batch : batches) {
-    if (!batch->stamps.meets(after, through)) continue;
-    Amount slice = slice_size();
-    const Amount try_every{slice.records / tries_per_slice, slice.bytes / tries_per_slice};
-    if (slicer_.waiting().reaches(slice) && slicer_.waiting().reaches(when_tried + try_every)) {
-      add_full_slices(std::max(after, batch->stamps.least - 1ns));
-      when_tried = slicer_.waiting();
-      if (to_ < batch->stamps.least) break;
-      slice = slice_size();
-    }
-    TRY(slicer_.add(*batch, reader, after, through));
-
-    // More than this is kept only if it has one stamp.
-    const Amount kept{std::max({pass_size.records, slice.records, when_trimmed.records}),
-                      std::max({pass_size.bytes, slice.bytes, when_trimmed.bytes})};
-    if (!slicer_.waiting().reaches(kept + kept)) continue;
-    through = std::max(after + 1ns, slicer_.cut(kept, through).stamps.greatest);
-    slicer_.drop_after(through);
-    when_tried = when_trimmed = slicer_.waiting();
-  }
-  return std::min(through, to_);
+// A slice repeats the picture before it, so it grows with the number of sensors. If the picture's
+// records are large, a slice's own must still take about as much room.
+Amount BlockWriter::slice_size(std::size_t run_length) const {
+  const Amount carried = slicer_.in_picture();
+  const std::size_t matching =
+      carried.bytes > page_values_max ? carried.bytes / small_record_bytes : 0;
+  return {std::max({shape_.slice_records, run_length * carried.records,
+                    std::min(matching, slice_size_max.records)}),
+          std::max(std::clamp(shape_.block_bytes / 4, page_values_max, slice_size_max.bytes),
+                   carried.bytes)};
 }
 
-// Every record up to that instant has been added.
-void BlockWriter::add_full_slices(Instant through) {
-  for (Amount size = slice_size(); slicer_.waiting().reaches(size); size = slice_size()) {
-    const Slicer::Cut cut = slicer_.cut(size, through);
-    if (!cut.amount.reaches(size)) return;
-    add_slice(cut);
-    if (bytes_ >= 2 * shape_.block_bytes && cut.stamps.greatest < to_) {
-      RARE_PATH("a block ends early");
-      to_ = cut.stamps.greatest;
-      slicer_.drop_after(to_);
-    }
+void BlockWriter::cut_slices(Instant to) {
+  std::vector<Instant>& starts = file_.contents.slice_starts;
+  records_ = slicer_.waiting().records;
+  std::size_t run_length = run_length_for(shape_, checkpoint_.latest.rows());
+  while (starts.empty() || slicer_.waiting().records > 0) {
+    Slicer::Cut cut = slicer_.cut(slice_size(run_length));
+    starts.push_back(starts.empty() ? checkpoint_.at : cut.stamps.least);
+    slicer_.take(std::move(cut));
+    if (run_length == 0) run_length = run_length_for(shape_, slicer_.picture());
   }
-}
-
-void BlockWriter::finish() {
-  while (slices_.empty() || slicer_.waiting().records > 0)
-    add_slice(slicer_.cut(slice_size(), end_of_time));
-  checkpoint_.at = to_;
+  checkpoint_.at = to;
   checkpoint_.latest = Latest(slicer_.picture());
 }
 
@@ -130,40 +115,6 @@ std::uint32_t BlockWriter::index_of(const Layout& layout) {
   const std::size_t index = std::ranges::find(layouts, layout) - layouts.begin();
   if (index == layouts.size()) layouts.push_back(layout);
   return index;
-}
-
-void BlockWriter::add_slice(const Slicer::Cut& cut) {
-  file_.contents.slice_starts.push_back(slices_.empty() ? checkpoint_.at : cut.stamps.least);
-  file_.contents.slice_digests.push_back(checkpoint_.digest);
-  // The usual runs of a crowded group must stay cheap, to write and for a picture.
-  trial_.set_longer(shape_.format == BlockFormat::second &&
-                    2 * shape_.slice_records_per_sensor * cut.ends.size() > shape_.slice_records);
-  Slice slice;
-  slice.runs.reserve(slices_.empty() ? cut.amount.bytes : slices_.back().runs.size() * 17 / 16);
-  slice.ends.reserve(cut.ends.size());
-  sensors_.resize(cut.ends.size());
-  const Layout* layout = nullptr;
-  std::uint32_t layout_index = 0;
-  std::size_t last_size = 0;
-  checkpoint_.digest += slicer_.take(cut, [&](const RunColumns& run, std::size_t number) {
-    if (std::exchange(layout, run.layout) != run.layout) layout_index = index_of(*layout);
-    SensorState& state = sensors_[number];
-    const std::size_t start = slice.runs.size();
-    // These have left the cache, and can come while the run is packed.
-    state.tally.prefetch_channels();
-    if (number + 1 < sensors_.size()) sensors_[number + 1].tally.prefetch_strip();
-    if (number + 2 < sensors_.size()) prefetch_bytes(&sensors_[number + 2], sizeof(SensorState));
-    prefetch_bytes(slice.runs.data() + start, std::min(last_size, slice.runs.capacity() - start));
-    codec_.put(slice.runs, run, layout_index, trial_, shape_.format);
-    slice.ends.emplace_back(run.sensor, slice.runs.size());
-    state.sensor = run.sensor;
-    last_size = slice.runs.size() - start;
-    state.size += last_size;
-    state.tally.add(run, slices_.size(), last_size, shape_.slice_records);
-  });
-  bytes_ += slice.runs.size();
-  slices_.push_back(std::move(slice));
-  if (run_length_ == 0) run_length_ = run_length_for(shape_, slicer_.picture());
 }
 
 Result<> BlockWriter::add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader) {
@@ -176,28 +127,77 @@ Result<> BlockWriter::add_rejected(const std::vector<BatchRef>& batches, BatchRe
   return {};
 }
 
-ByteSpan BlockWriter::Slice::runs_through(SensorId sensor) {
-  const auto end = [this] { return runs.data() + (given == 0 ? 0 : ends[given - 1].second); };
-  const std::uint8_t* start = end();
-  while (given < ends.size() && ends[given].first <= sensor) ++given;
-  // The next band's tile is likely to be as long.
-  prefetch_bytes(end(), std::min(end() - start, runs.data() + runs.size() - end()));
-  return {start, end()};
+// Each run is hashed, packed and added up while it is in the cache, and goes straight to the file.
+Result<> BlockWriter::put_runs(const Folder& folder) {
+  const std::size_t slices = file_.contents.slice_starts.size();
+  // The usual runs of a crowded group must stay cheap, to write and for a picture.
+  trial_.set_longer(shape_.format == BlockFormat::second &&
+                    2 * shape_.slice_records_per_sensor * slicer_.sensors() > shape_.slice_records);
+  std::vector<DigestSum> digests(slices);
+  Band band;
+  SensorTally tally;
+  const Layout* layout = nullptr;
+  std::uint32_t layout_index = 0;
+  const auto end_slices_before = [&](std::size_t slice) {
+    band.bounds.resize(band.members.size() * slices + slice + 1, band.runs.size());
+  };
+  const auto put_run = [&](const RunColumns& run, std::size_t slice) {
+    if (std::exchange(layout, run.layout) != run.layout) layout_index = index_of(*layout);
+    end_slices_before(slice);
+    digests[slice] += digest_of(run);
+    const std::size_t start = band.runs.size();
+    codec_.put(band.runs, run, layout_index, trial_, shape_.format);
+    tally.add(run, slice, band.runs.size() - start, shape_.slice_records);
+  };
+  const auto end_sensor = [&](SensorId sensor) {
+    end_slices_before(slices);
+    band.members.push_back({sensor, std::exchange(tally, {})});
+    if (band.runs.size() > shape_.band_bytes) put_band(band, band.members.size() - 1);
+    if (band.runs.size() > shape_.band_bytes) put_band(band, 1);
+    return file_.write_some(folder);
+  };
+  TRY(slicer_.give_runs(put_run, end_sensor));
+  put_band(band, band.members.size());
+
+  DigestSum& digest = *checkpoint_.digest;
+  const std::uint64_t records_before = digest.records;
+  for (const DigestSum& of_slice : digests) {
+    file_.contents.slice_digests.push_back(digest);
+    digest += of_slice;
+  }
+  CHECK(digest.records - records_before == records_,
+        "P4: a block has other records than its batches had");
+  return {};
 }
 
-void BlockWriter::put_band(std::span<SensorState> sensors) {
-  file_.contents.bands.push_back(sensors.front().sensor);
+// Of its first so many members, which then leave it.
+void BlockWriter::put_band(Band& band, std::size_t members) {
+  if (members == 0) return;
+  const std::size_t slices = file_.contents.slice_starts.size();
+  file_.contents.bands.push_back(band.members.front().sensor);
   const std::uint64_t offset = file_.size();
-  for (Slice& slice : slices_) {
-    const ByteSpan tile = slice.runs_through(sensors.back().sensor);
-    file_.bytes().insert(file_.bytes().end(), tile.begin(), tile.end());
+  for (std::size_t slice = 0; slice < slices; ++slice) {
+    for (std::size_t at = slice; at < members * slices; at += slices) {
+      file_.bytes().insert(file_.bytes().end(), band.runs.data() + band.bounds[at],
+                           band.runs.data() + band.bounds[at + 1]);
+    }
     file_.end_part();
   }
-  const std::vector<ByteSpan> tiles = file_.last_parts(slices_.size());
+  const std::vector<ByteSpan> tiles = file_.last_parts(slices);
   std::vector<SensorTotals> all;
-  for (SensorState& state : sensors) state.tally.finish({tiles, offset}, all);
+  for (Band::Member& member : std::span(band.members).first(members))
+    member.tally.finish({tiles, offset}, all);
   for (const SensorTotals& totals : all) bounds_.add(totals);
   totals_.add_band(all);
+
+  const auto drop_first = [](auto& items, std::size_t count) {
+    items.erase(items.begin(), items.begin() + static_cast<std::ptrdiff_t>(count));
+  };
+  const std::size_t size = band.bounds[members * slices];
+  drop_first(band.runs, size);
+  drop_first(band.bounds, members * slices);
+  drop_first(band.members, members);
+  for (std::size_t& bound : band.bounds) bound -= size;
 }
 
 Result<FileRef> BlockWriter::save(const Folder& folder) {
@@ -208,15 +208,7 @@ Result<FileRef> BlockWriter::save(const Folder& folder) {
 
 Result<FileRef> BlockWriter::save(const Folder& folder, ByteSpan last_part, TimeSpan rejected) {
   file_.contents.to = checkpoint_.at;
-  std::erase_if(sensors_, [](const SensorState& state) { return state.size == 0; });
-  std::ranges::sort(sensors_, {}, &SensorState::sensor);
-  for (auto first = sensors_.begin(), last = first; first != sensors_.end(); first = last) {
-    std::size_t size = last++->size;
-    while (last != sensors_.end() && size + last->size <= shape_.band_bytes) size += last++->size;
-    put_band({first, last});
-    TRY(file_.write_some(folder));
-  }
-  slices_.clear();
+  TRY(put_runs(folder));
   file_.bytes().insert(file_.bytes().end(), last_part.begin(), last_part.end());
   file_.end_part();
   return file_.save(folder, 0, rejected);

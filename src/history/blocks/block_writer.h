@@ -5,13 +5,20 @@
 #include "history/blocks/block_totals.h"
 #include "history/blocks/bounds.h"
 #include "history/blocks/slicer.h"
+#include "history/checkpoint.h"
 #include "history/shape.h"
 
 namespace freezeframe::storage {
 
+// The instant with the most zeros at the end of its binary form. Replicas whose bases differ soon
+// end a block at the same one, given a third of a block or more to choose from. Then they write the
+// same files again, and a tier stores those once.
+Instant roundest_in(Instant least, Instant greatest);
+
 class BlockWriter {
  public:
-  // The block starts at the checkpoint, and moves it along.
+  // The block starts at the checkpoint, which must have its digest. Adding the records moves the
+  // checkpoint's instant and picture along, and saving them moves its digest.
   BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint);
 
   // Takes the records up to `to`, or up to an earlier instant if those would make it too large.
@@ -30,39 +37,28 @@ class BlockWriter {
   Bounds take_bounds() { return bounds_.finish(); }
 
  private:
-  struct Slice {
+  // The runs of the sensors that wait for their band to end, by sensor and then by slice.
+  struct Band {
+    struct Member {
+      SensorId sensor{};
+      SensorTally tally;
+    };
     Bytes runs;
-    std::vector<std::pair<SensorId, std::size_t>> ends;  // Where each run ends.
-    std::size_t given = 0;
-
-    // Gives the next of its runs, up to those of this sensor.
-    ByteSpan runs_through(SensorId sensor);
+    std::vector<std::size_t> bounds{0};  // Of each member's runs in each slice.
+    std::vector<Member> members;
   };
 
-  struct SensorState {
-    SensorId sensor{};
-    std::size_t size = 0;  // Of its runs.
-    SensorTally tally;
-  };
-
-  Amount slice_size() const;
-  Result<Instant> add_pass(Instant after, const std::vector<const BatchRef*>& batches,
-                           BatchReader& reader);
-  void add_full_slices(Instant through);
-  void add_slice(const Slicer::Cut& cut);
+  Amount slice_size(std::size_t run_length) const;
+  void cut_slices(Instant to);
   std::uint32_t index_of(const Layout& layout);
-  void finish();
-  void put_band(std::span<SensorState> sensors);
+  Result<> put_runs(const Folder& folder);
+  void put_band(Band& band, std::size_t members);
 
   const HistoryShape& shape_;
   Checkpoint& checkpoint_;
-  std::size_t run_length_;  // Of the average sensor. Zero until there is one.
-  Instant to_;
   Slicer slicer_;
+  std::uint64_t records_ = 0;
   TreeFileWriter file_;
-  std::vector<Slice> slices_;
-  std::vector<SensorState> sensors_;  // By the slicer's numbers.
-  std::size_t bytes_ = 0;
   RunCodec codec_;
   PlanesTrial trial_;
   BlockTotals totals_;

@@ -159,7 +159,7 @@ class LanePacker {
         value = next;
       };
       if (start + frame_size < count) {
-#pragma GCC unroll 16
+#pragma GCC unroll 2  // Any more, and the compiler keeps values on the stack.
         for (std::size_t i = 0; i < frame_size; ++i) step_past(start + i);
       } else {
         for (std::size_t i = start; i + 1 < count; ++i) step_past(i);

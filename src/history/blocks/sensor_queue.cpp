@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "history/blocks/prefetch.h"
+
 namespace freezeframe::storage {
 
 namespace {
@@ -13,17 +15,72 @@ std::uint64_t ticks_of(Instant instant) { return instant.time_since_epoch().coun
 
 }  // namespace
 
-SensorQueue::Piece SensorQueue::Piece::part(std::uint64_t first, std::uint64_t last) const {
-  return {{stamps[first], stamps.step},
-          {leads[first], leads.step},
-          {seqs[first], seqs.step},
-          constants,
-          last - first,
-          values_size,
-          before(first)};
+// Takes in the next piece if that goes straight on. A single record lies on any line.
+bool SensorQueue::Piece::extend(const Piece& next) {
+  const auto goes_on = [&](Ramp& own, const Ramp& other) {
+    if (count == 1) own.step = other.first - own.first;
+    return own[count] == other.first && (next.count == 1 || other.step == own.step);
+  };
+  if (constants != next.constants || !goes_on(stamps, next.stamps) || !goes_on(leads, next.leads) ||
+      !goes_on(seqs, next.seqs)) {
+    return false;
+  }
+  count += next.count;
+  return true;
+}
+
+void SensorQueue::count_last_piece() {
+  if (!pieces_.empty()) pieces_.back().count = added_.records - pieces_.back().start.records;
+}
+
+// Only where stamps rise, so that whatever goes on from it is in order.
+void SensorQueue::foresee_sequel() {
+  sequel_.constants.layout = no_layout;
+  if (pieces_.empty() || !listed_.empty()) return;
+  const auto& [stamps, leads, seqs, constants, count, values_size, start] = pieces_.back();
+  if (count == 1 || stamps.step == 0 || stamps.step > Line::step_max) return;
+  sequel_ = {{stamps[count], stamps.step},
+             {stamps[count] + leads[count], stamps.step + leads.step},
+             {seqs[count], seqs.step},
+             constants};
+}
+
+void SensorQueue::add(const Streak& streak, std::uint32_t layout, double growth) {
+  count_last_piece();
+  // A record that is out of order moves by way of the room after the last.
+  make_room(added_.bytes + (streak.count + 1) * streak.values_size, growth);
+  const auto& [stamp, stamp_step, stamp_wobble] = streak.stamps;
+  const auto& [time, time_step, time_wobble] = streak.times;
+  const auto& [seq, seq_step, seq_wobble] = streak.seqs;
+  const Piece piece{{stamp, stamp_step},
+                    {time - stamp, time_step - stamp_step},
+                    {seq, seq_step},
+                    {streak.session, streak.logical, streak.flags, layout},
+                    streak.count,
+                    streak.values_size,
+                    added_};
+  Piece* const last = pieces_.empty() ? nullptr : &pieces_.back();
+  if (stamp_wobble != nullptr || time_wobble != nullptr || seq_wobble != nullptr ||
+      !listed_.empty() || (last != nullptr && piece.rank(0) < last->rank(last->count - 1))) {
+    add_listed(streak, layout);
+  } else {
+    copy_values(values_.get() + added_.bytes, streak.values, streak.count * streak.values_size);
+    added_ = piece.before(piece.count);
+    if (last == nullptr || !last->extend(piece)) pieces_.push_back(piece);
+  }
+  foresee_sequel();
+}
+
+void SensorQueue::add(const Record& record, std::uint32_t layout) {
+  add(Streak::of(record), layout);
 }
 
 void SensorQueue::add_listed(const Streak& streak, std::uint32_t layout) {
+  if (const std::size_t needed = added_.records + streak.count; needed > listed_.capacity()) {
+    // As many as the values have room for.
+    const std::size_t fit = streak.values_size == 0 ? 2 * needed : room_ / streak.values_size;
+    listed_.reserve(std::clamp(fit, needed + needed / 4, 16 * needed));
+  }
   if (listed_.empty()) {
     for (const Piece& piece : pieces_) {
       for (std::uint64_t row = 0; row < piece.count; ++row) listed_.push_back(piece.times(row));
@@ -37,31 +94,33 @@ void SensorQueue::add_listed(const Streak& streak, std::uint32_t layout) {
   for (std::uint32_t row = 0; row < streak.count;) {
     const bool is_behind = !listed_.empty() && streak.stamp(row) <= listed_.back().stamp;
     const std::uint32_t end = is_behind ? row + 1 : streak.count;
-    add_values(streak.values + row * streak.values_size, (end - row) * streak.values_size);
+    copy_values(values_.get() + added_.bytes, streak.values + row * streak.values_size,
+                (end - row) * streak.values_size);
     added_ = piece.before(piece.count += end - row);
-    for (; row < end; ++row)
-      listed_.push_back(
-          {streak.stamp(row), streak.times[row] - streak.stamps[row], streak.seqs[row]});
+    for (; row < end; ++row) {
+      const std::uint64_t stamp = streak.stamps[row];
+      listed_.emplace_back(Instant(Duration(stamp)), streak.times[row] - stamp, streak.seqs[row]);
+    }
     if (is_behind) move_last_into_place();
   }
+  // For the next batch.
+  const std::size_t size = streak.count * streak.values_size;
+  prefetch_bytes(values_.get() + added_.bytes, size + chunk_bytes);
+  prefetch_bytes(listed_.data() + listed_.size(), streak.count * sizeof(Times) + chunk_bytes);
 }
 
 void SensorQueue::move_last_into_place() {
   const Piece& piece = pieces_.back();
   const Times times = listed_.back();
-  const std::uint64_t passed_max =
-      std::min({piece.count - 1, added_.records - 1 - taken_.records, overtaken_max});
+  const std::uint64_t passed_max = std::min(piece.count - 1, overtaken_max);
   std::uint64_t passed = 0;
   auto place = listed_.end() - 1;
   for (; passed < passed_max && place[-1].stamp > times.stamp; ++passed, --place)
     *place = place[-1];
   *place = times;
   if (passed > 0) {
-    // They go by way of the room at the end.
     const std::size_t size = piece.values_size;
-    const std::size_t used = added_.bytes - values_start_;
-    if (used + size > values_.size()) make_room(used + size);
-    std::uint8_t* const end = values_.data() + used;
+    std::uint8_t* const end = values_.get() + added_.bytes;
     std::copy_backward(end - (passed + 1) * size, end, end + size);
     copy_values(end - (passed + 1) * size, end, size);
   }
@@ -70,16 +129,17 @@ void SensorQueue::move_last_into_place() {
   sorted_ &= place[-1].rank(before.constants) <= times.rank(piece.constants);
 }
 
-void SensorQueue::make_room(std::size_t size) {
-  constexpr std::size_t small = 1024;
-  values_.resize(size * (size < small ? 4 : 2) + row_slack);
-}
-
-void SensorQueue::add(const Record& record, std::uint32_t layout) {
-  add(Streak::of(record), layout);
+void SensorQueue::make_room(std::size_t size, double growth) {
+  if (values_ && size <= room_) return;
+  room_ = static_cast<std::size_t>(static_cast<double>(size) * growth);
+  // NOLINTNEXTLINE(*-avoid-c-arrays)
+  auto larger = std::make_unique_for_overwrite<std::uint8_t[]>(room_ + chunk_bytes);
+  std::ranges::copy(values(), larger.get());
+  values_ = std::move(larger);
 }
 
 void SensorQueue::sort() {
+  count_last_piece();
   if (sorted_) return;
   struct Single {
     Times times;
@@ -88,23 +148,25 @@ void SensorQueue::sort() {
     std::uint64_t values_size = 0;
   };
   std::vector<Single> singles;
+  singles.reserve(added_.records);
   for (const Piece& piece : pieces_) {
     for (std::uint64_t row = 0; row < piece.count; ++row) {
-      if (piece.start.records + row < taken_.records) continue;
-      singles.push_back({times_in(piece, row), piece.constants, (piece.before(row) - taken_).bytes,
-                         piece.values_size});
+      singles.push_back(
+          {times_in(piece, row), piece.constants, piece.before(row).bytes, piece.values_size});
     }
   }
   std::ranges::stable_sort(singles, {},
                            [](const Single& each) { return each.times.rank(each.constants); });
-  const Bytes values(values_at(taken_), values_at(added_));
-  drop_from({taken_});
+  const Bytes unsorted(values().begin(), values().end());
+  pieces_.clear();
+  listed_.clear();
+  added_ = {};
   for (const auto& [times, constants, values_at, values_size] : singles) {
-    const Streak streak{
-        sensor_, constants.session, constants.logical,        constants.flags,
-        1,       {times.seq},       {ticks_of(times.stamp)},  {ticks_of(times.stamp) + times.lead},
-        nullptr, values_size,       values.data() + values_at};
-    add(streak, constants.layout);
+    if (pieces_.empty() || pieces_.back().constants != constants)
+      pieces_.push_back({.constants = constants, .values_size = values_size, .start = added_});
+    listed_.push_back(times);
+    copy_values(values_.get() + added_.bytes, unsorted.data() + values_at, values_size);
+    added_ = pieces_.back().before(++pieces_.back().count);
   }
   sorted_ = true;
 }
@@ -133,17 +195,30 @@ SensorQueue::Mark SensorQueue::mark_at(std::uint64_t record) const {
   return mark_in(piece, record - piece->start.records);
 }
 
-SensorQueue::Mark SensorQueue::mark_after(Instant instant) const {
+SensorQueue::Mark SensorQueue::mark_after(Instant instant, std::uint64_t least,
+                                          std::uint64_t greatest) const {
   if (pieces_.empty()) return {};
   if (!listed_.empty()) {
-    // It is mostly among the last few, and the others have left the cache.
-    const Times* const end = listed_at(added_.records);
-    const std::uint64_t waiting = added_.records - taken_.records;
-    std::uint64_t few = 1;
-    while (few < waiting && (end - few)->stamp > instant) few *= 2;
-    const Times* const past = std::ranges::upper_bound(end - std::min(few, waiting), end - few / 2,
-                                                       instant, {}, &Times::stamp);
-    return mark_at(added_.records - (end - past));
+    const Times* const all = listed_.data();
+    const auto ticks = [&](std::uint64_t record) {
+      return static_cast<double>((all[record].stamp - all[least].stamp).count());
+    };
+    // The list has left the cache, and most sensors are steady. So it first looks where a line
+    // would put the mark.
+    constexpr std::uint64_t near = 2;
+    if (greatest > least + 4 * near && all[least].stamp <= instant &&
+        instant < all[greatest - 1].stamp) {
+      const double share =
+          static_cast<double>((instant - all[least].stamp).count()) / ticks(greatest - 1);
+      const std::uint64_t guess = std::clamp(
+          least + static_cast<std::uint64_t>(share * static_cast<double>(greatest - least)),
+          least + near, greatest - near - 1);
+      (all[guess - near].stamp <= instant ? least : greatest) = guess - near;
+      if (guess + near < greatest)
+        (all[guess + near].stamp <= instant ? least : greatest) = guess + near;
+    }
+    return mark_at(
+        std::ranges::upper_bound(all + least, all + greatest, instant, {}, &Times::stamp) - all);
   }
   const auto is_passed = [&](const Piece& piece) {
     return piece.stamp(piece.count - 1) <= instant;
@@ -155,66 +230,35 @@ SensorQueue::Mark SensorQueue::mark_after(Instant instant) const {
   } else if (piece->stamp(0) <= instant) {
     row = (instant - piece->stamp(0)).count() / piece->stamps.step + 1;
   }
-  return piece->start.records + row < taken_.records ? mark_at(taken_.records)
-                                                     : mark_in(piece, row);
-}
-
-void SensorQueue::take_to(const Mark& mark) {
-  if (mark.before.records == taken_.records) return;
-  taken_ = mark.before;
-  // Moving the rest down must cost no more than what has been taken did.
-  const std::uint64_t kept = taken_.records - 1;
-  if (kept - pieces_.front().start.records < added_.records - kept) return;
-  if (!listed_.empty())
-    listed_.erase(listed_.begin(), listed_.begin() + (listed_at(kept) - listed_.data()));
-  pieces_.erase(pieces_.begin(), pieces_.begin() + (piece_of(kept) - pieces_.data()));
-  Piece& first = pieces_.front();
-  first = first.part(kept - first.start.records, first.count);
-  if (first.start.bytes > values_start_)
-    std::copy(values_at(first.start), values_at(added_), values_.data());
-  values_start_ = first.start.bytes;
+  return mark_in(piece, row);
 }
 
 void SensorQueue::drop_from(const Mark& mark) {
-  if (!listed_.empty()) listed_.resize(listed_at(mark.before.records) - listed_.data());
   added_ = mark.before;
+  if (!listed_.empty()) listed_.resize(added_.records);
   while (!pieces_.empty() && pieces_.back().start.records >= added_.records) pieces_.pop_back();
-  if (!pieces_.empty()) pieces_.back().count = added_.records - pieces_.back().start.records;
+  count_last_piece();
+  foresee_sequel();
 }
 
-void SensorQueue::prefetch() const {
-  __builtin_prefetch(pieces_.data());
-  prefetch_bytes(listed_.data(), std::span(listed_).size_bytes());
-  prefetch_bytes(values_at(taken_), (added_ - taken_).bytes);
+void SensorQueue::prefetch(std::uint64_t first, std::uint64_t end) const {
+  if (first >= end) return;
+  const Piece& piece = *piece_of(first);
+  prefetch_bytes(values_.get() + piece.before(first - piece.start.records).bytes,
+                 (end - first) * piece.values_size);
+  if (!listed_.empty()) prefetch_bytes(&listed_[first], (end - first) * sizeof(Times));
 }
 
-Streak SensorQueue::streak_at(std::uint64_t first, std::uint64_t end,
-                              std::span<const Layout> layouts) const {
-  const Piece& whole = *piece_of(first);
-  Piece piece =
-      whole.part(first - whole.start.records,
-                 std::min({end, whole.end(), first + streak_records_max}) - whole.start.records);
-  if (!listed_.empty()) {
-    const auto single = [&](std::uint64_t row) {
-      const auto [stamp, lead, seq] = *listed_at(first + row);
-      return Piece{{ticks_of(stamp)}, {lead},     {seq}, piece.constants, 1,
-                   piece.values_size, piece.start};
-    };
-    const std::uint64_t count_max = std::exchange(piece, single(0)).count;
-    for (bool goes_on = true; goes_on && piece.count < count_max;)
-      goes_on = piece.extend(single(piece.count));
-  }
-  return {.sensor = sensor_,
-          .session = piece.constants.session,
-          .logical = piece.constants.logical,
-          .flags = piece.constants.flags,
-          .count = static_cast<std::uint32_t>(piece.count),
-          .seqs = {piece.seqs.first, piece.seqs.step},
-          .stamps = {piece.stamps.first, piece.stamps.step},
-          .times = {piece.stamps.first + piece.leads.first, piece.stamps.step + piece.leads.step},
-          .layout = &layouts[piece.constants.layout],
-          .values_size = piece.values_size,
-          .values = values_at(piece.start)};
+Record SensorQueue::record_at(std::uint64_t record, std::span<const Layout> layouts) const {
+  const Piece& piece = *piece_of(record);
+  const std::uint64_t row = record - piece.start.records;
+  const auto [stamp, lead, seq] = times_in(piece, row);
+  return {{sensor_, piece.constants.session, seq},
+          {stamp, piece.constants.logical},
+          SensorTime{Duration(ticks_of(stamp) + lead)},
+          piece.constants.flags,
+          &layouts[piece.constants.layout],
+          values().subspan(piece.before(row).bytes, piece.values_size)};
 }
 
 void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<const Layout> layouts,
@@ -227,9 +271,9 @@ void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<cons
   run.sensor = sensor_;
   run.layout = &layouts[head->constants.layout];
   run.count = end - first;
-  run.carried = first < taken_.records;
+  run.carried = false;
   const std::uint64_t skipped = first - head->start.records;
-  run.rows = values_at(head->before(skipped));
+  run.rows = values_.get() + head->before(skipped).bytes;
 
   const auto fill = [&](Column& column, auto ramp_of) {
     const Ramp ramp = ramp_of(*head);
@@ -258,7 +302,7 @@ void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<cons
     fill(run.leads, [](const Piece& piece) { return piece.leads; });
     return fill(run.seqs, [](const Piece& piece) { return piece.seqs; });
   }
-  const std::span listed(listed_at(first), run.count);
+  const std::span listed = std::span(listed_).subspan(first, run.count);
   const auto list = [&](Column& column, auto entry_of) {
     column.first = entry_of(listed[0]);
     column.step = entry_of(listed[run.count > 1 ? 1 : 0]) - column.first;

@@ -1,9 +1,9 @@
-// One sensor's records on their way into a block: their values end to end, and all else as a few
-// straight pieces. A steady sensor has one piece, however many batches its records came in. Once
-// stamps wobble or come out of order, there would be a piece for each record, so they are listed.
+// All of one sensor's records on their way into a block: their values end to end, and all else as a
+// few straight pieces. A steady sensor has one piece, however many batches its records came in.
+// Once stamps wobble or come out of order, there would be a piece for each record, so they are
+// listed.
 #pragma once
 
-#include "history/blocks/prefetch.h"
 #include "history/blocks/run.h"
 #include "wire/streak.h"
 
@@ -22,7 +22,7 @@ class SensorQueue {
  public:
   // A place between two records.
   struct Mark {
-    Amount before;  // All that has been through the queue up to here.
+    Amount before;
     Instant last = beginning_of_time;
     Instant next = end_of_time;
   };
@@ -31,48 +31,51 @@ class SensorQueue {
 
   SensorId sensor() const { return sensor_; }
 
-  // Records are numbered from zero, in order of rank once `sort` has been called. Those before
-  // `taken` are gone, but for the last.
-  Amount taken() const { return taken_; }
   Amount added() const { return added_; }
 
-  // In any order, but after all that have been taken. `layout` is any number for the streak's.
-  void add(const Streak& streak, std::uint32_t layout);
+  // In any order. `layout` is any number for the streak's. If more room is needed, it takes
+  // `growth` times as much as it needs.
+  void add(const Streak& streak, std::uint32_t layout, double growth = 2);
   void add(const Record& record, std::uint32_t layout);
 
-  // Those of equal rank keep their order. All that follows needs this first.
+  // The same, at a fraction of the cost, if the streak goes straight on from the last and fits.
+  // Otherwise it returns false. It may read 63 bytes past the streak's values.
+  bool extend(const Streak& streak, std::uint32_t layout);
+
+  // Starts to bring what that needs into the cache.
+  void prefetch_self() const {
+    __builtin_prefetch(&sequel_);
+    __builtin_prefetch(&sensor_);
+  }
+
+  // Numbers the records from zero, in order of rank. Those of equal rank keep their order. All that
+  // follows needs this first.
   void sort();
 
   std::uint32_t logical_at(std::uint64_t record) const {
     return piece_of(record)->constants.logical;
   }
   Mark mark_at(std::uint64_t record) const;
-  Mark mark_after(Instant instant) const;  // Not before `taken`.
+  Mark mark_after(Instant instant) const { return mark_after(instant, 0, added_.records); }
+  // The same, if it is known to lie between those numbers of records.
+  Mark mark_after(Instant instant, std::uint64_t least, std::uint64_t greatest) const;
 
-  void take_to(const Mark& mark);
   void drop_from(const Mark& mark);
 
-  // Starts to bring the first records that wait into the cache.
-  void prefetch() const;
-  // The same for what the next `add` will change.
-  [[gnu::always_inline]] void prefetch_end() const {
-    if (!pieces_.empty()) prefetch_bytes(&pieces_.back(), sizeof(Piece));
-    if (!listed_.empty())
-      prefetch_bytes(
-          &listed_.back(),
-          std::min(usual_streak_bytes, (listed_.capacity() + 1 - listed_.size()) * sizeof(Times)));
-    const std::size_t used = added_.bytes - values_start_;
-    if (used + usual_streak_bytes < values_.size())
-      prefetch_bytes(&values_[used], usual_streak_bytes);
-  }
+  // Starts to bring those records into the cache.
+  void prefetch(std::uint64_t first, std::uint64_t end) const;
 
-  // Each starts at record `first`, and may stop short of `end`. `layouts` are by those numbers.
-  Streak streak_at(std::uint64_t first, std::uint64_t end, std::span<const Layout> layouts) const;
+  // `layouts` are by those numbers.
+  Record record_at(std::uint64_t record, std::span<const Layout> layouts) const;
+  // It starts at record `first`, and may stop short of `end`. It is not marked as carried.
   void get_run(std::uint64_t first, std::uint64_t end, std::span<const Layout> layouts,
                RunColumns& run) const;
 
  private:
-  static constexpr std::size_t usual_streak_bytes = 192;
+  static constexpr std::size_t chunk_bytes = 64;  // Copied at once. There is as much to spare.
+  static_assert(chunk_bytes >= row_slack);
+  static constexpr std::size_t values_ahead = 1024;  // Those of a sheet lie end to end.
+  static constexpr std::uint32_t no_layout = UINT32_MAX;
 
   struct Ramp {
     std::uint64_t first = 0;
@@ -112,80 +115,67 @@ class SensorQueue {
     auto rank(std::uint64_t row) const { return times(row).rank(constants); }
     Amount before(std::uint64_t row) const { return start + Amount{row, row * values_size}; }
     std::uint64_t end() const { return start.records + count; }
-    Piece part(std::uint64_t first, std::uint64_t last) const;
     bool extend(const Piece& next);
   };
+  // How the last piece would go on. With this, `extend` touches no other memory but the values.
+  struct Sequel {
+    Ramp stamps;
+    Ramp times;
+    Ramp seqs;
+    Constants constants{.layout = no_layout};
+  };
 
+  ByteSpan values() const { return {values_.get(), added_.bytes}; }
+  void count_last_piece();
+  void foresee_sequel();
   void add_listed(const Streak& streak, std::uint32_t layout);
   void move_last_into_place();
-  const Times* listed_at(std::uint64_t record) const {
-    return listed_.data() + (record - pieces_.front().start.records);
-  }
   Times times_in(const Piece& piece, std::uint64_t row) const {
-    return listed_.empty() ? piece.times(row) : *listed_at(piece.start.records + row);
+    return listed_.empty() ? piece.times(row) : listed_[piece.start.records + row];
   }
-  void make_room(std::size_t size);
-  void add_values(const std::uint8_t* values, std::size_t size);
+  void make_room(std::size_t size, double growth);
   const Piece* piece_of(std::uint64_t record) const;
   Mark mark_in(const Piece* piece, std::uint64_t row) const;
-  const std::uint8_t* values_at(Amount place) const {
-    return values_.data() + (place.bytes - values_start_);
-  }
 
-  std::vector<Piece> pieces_;
-  std::vector<Times> listed_;  // Of all the pieces' records, or of none.
-  Bytes values_;               // With room to spare at the end.
-  std::uint64_t values_start_ = 0;
+  Sequel sequel_;
   Amount added_;
-  Amount taken_;
+  // NOLINTNEXTLINE(*-avoid-c-arrays): a vector would clear them first.
+  std::unique_ptr<std::uint8_t[]> values_;
+  std::size_t room_ = 0;
   SensorId sensor_;
   bool sorted_ = true;
+  std::vector<Piece> pieces_;  // `extend` leaves the count of the last one behind.
+  std::vector<Times> listed_;  // Of all the pieces' records, or of none.
 };
 
-// Takes in the next piece if that goes straight on. A single record lies on any line.
-[[gnu::always_inline]] inline bool SensorQueue::Piece::extend(const Piece& next) {
-  const auto goes_on = [&](Ramp& own, const Ramp& other) {
-    if (count == 1) own.step = other.first - own.first;
-    return own[count] == other.first && ((next.count == 1) | (other.step == own.step)) != 0;
+[[gnu::always_inline]] inline bool SensorQueue::extend(const Streak& streak, std::uint32_t layout) {
+  // These gather the bits that differ, so that there is one branch. A single record has any step.
+  std::uint64_t differs = 0;
+  std::uint64_t bends = 0;
+  const auto compare = [&](const Ramp& own, const Line& line) {
+    differs |= (own.first ^ line.first) | reinterpret_cast<std::uintptr_t>(line.wobble);
+    bends |= own.step ^ line.step;
   };
-  if (constants != next.constants || !goes_on(stamps, next.stamps) || !goes_on(leads, next.leads) ||
-      !goes_on(seqs, next.seqs)) {
-    return false;
+  compare(sequel_.stamps, streak.stamps);
+  compare(sequel_.times, streak.times);
+  compare(sequel_.seqs, streak.seqs);
+  const Constants& own = sequel_.constants;
+  differs |= (own.session ^ streak.session) | (own.logical ^ streak.logical) |
+             (own.flags ^ streak.flags) | (own.layout ^ layout) |
+             bends * (streak.count > 1 ? 1 : 0);
+  const std::size_t size = streak.count * streak.values_size;
+  if (differs != 0 || added_.bytes + size > room_) return false;
+
+  for (Ramp* const ramp : {&sequel_.stamps, &sequel_.times, &sequel_.seqs})
+    ramp->first = (*ramp)[streak.count];
+  std::uint8_t* const to = values_.get() + added_.bytes;
+  added_ = added_ + Amount{streak.count, size};
+  for (std::size_t at = 0; at < size; at += chunk_bytes) {
+    std::memcpy(to + at, streak.values + at, chunk_bytes);
+    __builtin_prefetch(streak.values + at + values_ahead);
+    __builtin_prefetch(to + size + at + chunk_bytes, 1);  // For the next batch.
   }
-  count += next.count;
   return true;
-}
-
-// They are those of the pieces that are added next.
-[[gnu::always_inline]] inline void SensorQueue::add_values(const std::uint8_t* values,
-                                                           std::size_t size) {
-  const std::size_t used = added_.bytes - values_start_;
-  if (used + size + row_slack > values_.size()) make_room(used + size);
-  copy_values(values_.data() + used, values, size);
-}
-
-[[gnu::always_inline]] inline void SensorQueue::add(const Streak& streak, std::uint32_t layout) {
-  const auto& [stamp, stamp_step, stamp_wobble] = streak.stamps;
-  const auto& [time, time_step, time_wobble] = streak.times;
-  const auto& [seq, seq_step, seq_wobble] = streak.seqs;
-  const Piece piece{{stamp, stamp_step},
-                    {time - stamp, time_step - stamp_step},
-                    {seq, seq_step},
-                    {streak.session, streak.logical, streak.flags, layout},
-                    streak.count,
-                    streak.values_size,
-                    added_};
-  Piece* const last = pieces_.empty() ? nullptr : &pieces_.back();
-  // The copies let the usual streak stay in registers.
-  if (stamp_wobble != nullptr || time_wobble != nullptr || seq_wobble != nullptr ||
-      !listed_.empty() ||
-      (last != nullptr && piece.stamp(0) <= last->stamp(last->count - 1) &&
-       piece.rank(0) < last->rank(last->count - 1))) {
-    return add_listed(Streak(streak), layout);
-  }
-  add_values(streak.values, streak.count * streak.values_size);
-  added_ = piece.before(piece.count);
-  if (last == nullptr || !last->extend(piece)) pieces_.push_back(Piece(piece));
 }
 
 }  // namespace freezeframe::storage

@@ -4,21 +4,22 @@
 #include <queue>
 
 #include "base/check.h"
-#include "base/flattened.h"
+#include "base/vectorised.h"
 
 namespace freezeframe::storage {
 namespace {
 
-constexpr std::size_t streaks_at_once = 128;
-constexpr std::size_t queues_ahead = 6;
+// A queue takes room for all that it is likely to get, but the first few batches say little.
+double growth_after(double share_of_batches) {
+  constexpr double margin = 1.1;
+  constexpr double share_min = 1.0 / 24;
+  return share_of_batches < share_min ? 8 : std::max(margin / share_of_batches, 1.25);
+}
+
+constexpr std::size_t queues_ahead = 8;
 
 // After these, every other step of a search halves its span, whatever the records are like.
 constexpr int guesses_in_a_row = 4;
-
-DigestSum difference(DigestSum whole, const DigestSum& part) {
-  whole += {-part.records, ~part.low, ~part.high};
-  return whole += {0, 1, 0};
-}
 
 // Where the limit would be reached, were the records between those amounts evenly spread.
 Instant guess_in(TimeSpan span, Amount low, Amount high, Amount limit) {
@@ -33,25 +34,45 @@ Instant guess_in(TimeSpan span, Amount low, Amount high, Amount limit) {
          std::clamp(std::chrono::duration_cast<Duration>(length * short_by), 1ns, length);
 }
 
+// Gives the number of the streak's queue, at which the caller has made a guess.
+using AddSlowly = std::function<std::size_t(const Streak&, std::size_t guess)>;
+
+// Returns how many records it has added.
+VECTORISED std::size_t add_sheet(const Sheet& sheet, std::uint32_t layout, Instant after,
+                                 Instant through, std::vector<SensorQueue>& queues,
+                                 const AddSlowly& add_slowly) {
+  const bool is_whole = sheet.least() > after && sheet.greatest() <= through;
+  std::size_t records = 0;
+  // Sheets are in order of sensor, as the queues mostly are, and ids mostly have no gaps.
+  std::size_t number = SIZE_MAX;
+  SensorId last{};
+  const auto is_of = [&](std::size_t guess, SensorId sensor) {
+    return guess < queues.size() && queues[guess].sensor() == sensor;
+  };
+  sheet.for_each([&](const Streak& whole, std::size_t) {
+    const Streak streak = is_whole ? whole : whole.within(after, through);
+    if (streak.count == 0) return;
+    records += streak.count;
+    const std::size_t by_id =
+        number + (raw(streak.sensor) - raw(std::exchange(last, streak.sensor)));
+    number = is_of(by_id, streak.sensor) ? by_id : number + 1;
+    if (number + queues_ahead < queues.size()) queues[number + queues_ahead].prefetch_self();
+    if (!is_of(number, streak.sensor) || !queues[number].extend(streak, layout))
+      number =
+          add_slowly(Streak(streak), number);  // The copy lets the usual one stay in registers.
+  });
+  return records;
+}
+
 }  // namespace
 
-Slicer::Slicer(const Records& picture) {
+Slicer::Slicer(const Records& picture) : carried_(picture.size()) {
   queues_.reserve(picture.size());
   add(picture);
-  for (SensorQueue& queue : queues_) queue.take_to({queue.added()});
-  put_in_order();
   in_picture_ = std::exchange(waiting_, {});
-  digest_.emplace();
 }
 
-// Sheets are in order of sensor, as the queues mostly are.
-[[gnu::always_inline]] inline SensorQueue& Slicer::queue_of(SensorId sensor) {
-  if (++last_number_ >= queues_.size() || queues_[last_number_].sensor() != sensor)
-    last_number_ = number_of(sensor);
-  return queues_[last_number_];
-}
-
-[[gnu::noinline]] std::uint32_t Slicer::number_of(SensorId sensor) {
+std::uint32_t Slicer::number_of(SensorId sensor) {
   const auto [number, is_new] = numbers_.try_emplace(sensor, queues_.size());
   if (is_new) queues_.emplace_back(sensor);
   return number->second;
@@ -62,54 +83,70 @@ void Slicer::add(const Records& records) {
   layouts.reserve(records.layouts.size());
   for (const Layout& layout : records.layouts) layouts.push_back(number_of(layout));
   for (std::size_t row = 0; row < records.size(); ++row) {
-    queue_of(records.sensor[row]).add(records[row], layouts[records.layout[row]]);
+    const std::uint32_t number = number_of(records.sensor[row]);
+    queues_[number].add(records[row], layouts[records.layout[row]]);
   }
   waiting_ = waiting_ + Amount{records.size(), records.values.size()};
-  digest_.reset();
+  is_in_order_ = false;
 }
 
-FLATTENED void Slicer::add(const Sheet& sheet, Instant after, Instant through) {
-  const bool is_whole = sheet.least() > after && sheet.greatest() <= through;
-  const std::uint32_t layout = number_of(sheet.layout());
-  std::uint64_t records = 0;
-  sheet.for_each([&](const Streak& whole, std::size_t) {
-    const Streak streak = is_whole ? whole : whole.within(after, through);
-    if (streak.count > 0) queue_of(streak.sensor).add(streak, layout);
-    if (last_number_ + queues_ahead < queues_.size())
-      queues_[last_number_ + queues_ahead].prefetch_end();
-    records += streak.count;
-  });
-  waiting_ = waiting_ + Amount{records, records * size_of(sheet.layout())};
-}
-
-Result<> Slicer::add(const BatchRef& batch, BatchReader& reader, Instant after, Instant through) {
+Result<> Slicer::add(const BatchRef& batch, BatchReader& reader, Instant after, Instant through,
+                     double share) {
   const auto view = TRY(reader.view(batch));
-  for (const Sheet& sheet : view->sheets()) add(sheet, after, through);
-  if (digest_) *digest_ += storage::digest_of(batch, *view, after, through);
+  const double growth = growth_after(share);
+  for (const Sheet& sheet : view->sheets()) {
+    const std::uint32_t layout = number_of(sheet.layout());
+    const auto add_slowly = [&](const Streak& streak, std::size_t number) {
+      const bool was_tried = number < queues_.size() && queues_[number].sensor() == streak.sensor;
+      if (!was_tried) number = number_of(streak.sensor);
+      if (was_tried || !queues_[number].extend(streak, layout))
+        queues_[number].add(streak, layout, growth);
+      return number;
+    };
+    const std::size_t records = add_sheet(sheet, layout, after, through, queues_, add_slowly);
+    waiting_ = waiting_ + Amount{records, records * size_of(sheet.layout())};
+  }
+  is_in_order_ = false;
   return {};
 }
 
 void Slicer::put_in_order() {
-  for (SensorQueue& queue : queues_) queue.sort();
-  if (by_sensor_.size() == queues_.size()) return;
+  if (std::exchange(is_in_order_, true)) return;
+  CHECK(slice_ends_.empty(), "a block has all its records before it has a slice");
+  taken_.clear();
+  for (SensorQueue& queue : queues_) {
+    queue.sort();
+    taken_.push_back(queue.mark_at(taken_.size() < carried_ ? 1 : 0));
+  }
   by_sensor_.resize(queues_.size());
   std::iota(by_sensor_.begin(), by_sensor_.end(), 0);
   std::ranges::sort(by_sensor_, {}, [&](std::uint32_t number) { return queues_[number].sensor(); });
 }
 
-Slicer::Cut Slicer::cut(Amount limit, Instant through) {
+void Slicer::drop_after(Instant instant) {
   put_in_order();
-  Cut cut;
-  cut.ends.reserve(queues_.size());
-  for (const SensorQueue& queue : queues_) {
-    cut.amount =
-        cut.amount + cut.ends.emplace_back(queue.mark_after(through)).before - queue.taken();
+  waiting_ = {};
+  for (std::size_t number = 0; number < queues_.size(); ++number) {
+    SensorQueue& queue = queues_[number];
+    queue.drop_from(queue.mark_after(instant));
+    waiting_ = waiting_ + queue.added() - taken_[number].before;
   }
+  is_in_order_ = false;
+}
+
+std::size_t Slicer::sensors() const {
+  return std::ranges::count_if(queues_, [](const auto& each) { return each.added().records > 0; });
+}
+
+Slicer::Cut Slicer::cut(Amount limit) {
+  put_in_order();
+  Cut cut{.amount = waiting_};
+  cut.ends.reserve(queues_.size());
+  for (const SensorQueue& queue : queues_) cut.ends.push_back(queue.mark_at(queue.added().records));
   if (cut.amount.reaches(limit)) shorten(cut, limit);
   for (std::size_t number = 0; number < queues_.size(); ++number) {
-    const std::uint64_t first = queues_[number].taken().records;
-    if (cut.ends[number].before.records == first) continue;
-    cut.stamps.cover({queues_[number].mark_at(first).next, cut.ends[number].last});
+    if (cut.ends[number].before.records > taken_[number].before.records)
+      cut.stamps.cover({taken_[number].next, cut.ends[number].last});
   }
   return cut;
 }
@@ -123,11 +160,8 @@ void Slicer::shorten(Cut& cut, Amount limit) {
   };
   std::vector<Doubt> doubts;
   doubts.reserve(queues_.size());
-  for (const std::uint32_t number : by_sensor_) {
-    const SensorQueue& queue = queues_[number];
-    doubts.push_back(
-        {number, std::exchange(cut.ends[number], queue.mark_at(queue.taken().records))});
-  }
+  for (const std::uint32_t number : by_sensor_)
+    doubts.push_back({number, std::exchange(cut.ends[number], taken_[number])});
   Amount high = std::exchange(cut.amount, {});
   for (int step = 0;; ++step) {
     std::erase_if(doubts, [&](const Doubt& doubt) {
@@ -141,8 +175,10 @@ void Slicer::shorten(Cut& cut, Amount limit) {
                                : span.least + (span.greatest - span.least) / 2;
     Amount amount = cut.amount;
     for (Doubt& doubt : doubts) {
-      doubt.middle = queues_[doubt.number].mark_after(middle);
-      amount = amount + doubt.middle.before - cut.ends[doubt.number].before;
+      const Amount low = cut.ends[doubt.number].before;
+      doubt.middle =
+          queues_[doubt.number].mark_after(middle, low.records, doubt.high.before.records);
+      amount = amount + doubt.middle.before - low;
     }
     const bool is_enough = amount.reaches(limit);
     for (Doubt& doubt : doubts) (is_enough ? doubt.high : cut.ends[doubt.number]) = doubt.middle;
@@ -177,69 +213,56 @@ void Slicer::add_ties(Cut& cut, Amount limit, const std::vector<std::uint32_t>& 
   }
 }
 
-// Batches bring their digests, so it is mostly enough to hash the few records that stay behind.
-DigestSum Slicer::digest_of(const Cut& cut) {
-  const bool by_the_rest = digest_ && waiting_.records < 2 * cut.amount.records;
-  std::vector<Streak> streaks;
-  streaks.reserve(streaks_at_once);
-  DigestSum sum;
-  for (std::size_t number = 0; number < queues_.size(); ++number) {
-    const SensorQueue& queue = queues_[number];
-    const std::uint64_t cut_at = cut.ends[number].before.records;
-    const std::uint64_t end = by_the_rest ? queue.added().records : cut_at;
-    for (std::uint64_t first = by_the_rest ? cut_at : queue.taken().records; first < end;) {
-      first += streaks.emplace_back(queue.streak_at(first, end, layouts_.layouts)).count;
-      if (streaks.size() < streaks_at_once) continue;
-      sum += storage::digest_of(streaks);
-      streaks.clear();
-    }
-  }
-  sum += storage::digest_of(streaks);
-  return by_the_rest ? difference(*digest_, sum) : sum;
-}
-
-DigestSum Slicer::take(const Cut& cut, const TakeRun& take_run) {
-  const DigestSum digest = digest_of(cut);
-  if (digest_) digest_ = difference(*digest_, digest);
+void Slicer::take(Cut cut) {
   waiting_ = waiting_ - cut.amount;
+  taken_ = std::move(cut.ends);
   in_picture_ = {};
-  std::uint64_t given = 0;
-  for (std::size_t place = 0; place < by_sensor_.size(); ++place) {
-    if (place + 1 < by_sensor_.size()) queues_[by_sensor_[place + 1]].prefetch();
-    const std::uint32_t number = by_sensor_[place];
-    SensorQueue& queue = queues_[number];
-    const std::uint64_t end = cut.ends[number].before.records;
+  std::vector<std::uint32_t>& ends = slice_ends_.emplace_back();
+  ends.reserve(queues_.size());
+  for (std::size_t number = 0; number < queues_.size(); ++number) {
+    const std::uint64_t end = ends.emplace_back(taken_[number].before.records);
     if (end == 0) continue;
-    for (std::uint64_t first = std::max<std::uint64_t>(queue.taken().records, 1) - 1; first < end;
-         first += run_.count) {
-      queue.get_run(first, end, layouts_.layouts, run_);
-      take_run(run_, number);
-      given += run_.count - run_.first_own();
-    }
-    in_picture_ = in_picture_ + Amount{1, size_of(*run_.layout)};
-    queue.take_to(cut.ends[number]);
+    const Record last = queues_[number].record_at(end - 1, layouts_.layouts);
+    in_picture_ = in_picture_ + Amount{1, last.values.size()};
   }
-  CHECK(given == digest.records, "P4: a slice has other records than its batches had");
-  return digest;
-}
-
-void Slicer::drop_after(Instant instant) {
-  put_in_order();
-  waiting_ = {};
-  for (SensorQueue& queue : queues_) {
-    queue.drop_from(queue.mark_after(instant));
-    waiting_ = waiting_ + queue.added() - queue.taken();
-  }
-  digest_.reset();
 }
 
 Records Slicer::picture() const {
   Records picture;
   for (const std::uint32_t number : by_sensor_) {
-    const std::uint64_t end = queues_[number].taken().records;
-    if (end > 0) picture.push_back(queues_[number].streak_at(end - 1, end, layouts_.layouts)[0]);
+    const std::uint64_t end = taken_[number].before.records;
+    if (end > 0) picture.push_back(queues_[number].record_at(end - 1, layouts_.layouts));
   }
   return picture;
+}
+
+Result<> Slicer::give_runs(const TakeRun& take_run,
+                           const std::function<Result<>(SensorId)>& end_sensor) {
+  RunColumns run;
+  for (std::size_t place = 0; place < by_sensor_.size(); ++place) {
+    const std::uint32_t number = by_sensor_[place];
+    const SensorQueue& queue = queues_[number];
+    if (queue.added().records == 0) continue;
+    std::uint64_t given = number < carried_ ? 1 : 0;
+    for (std::size_t slice = 0; slice < slice_ends_.size(); ++slice) {
+      const std::uint64_t end = slice_ends_[slice][number];
+      // The next run comes while this one is packed.
+      if (slice + 1 < slice_ends_.size()) {
+        queue.prefetch(end, slice_ends_[slice + 1][number]);
+      } else if (place + 1 < by_sensor_.size()) {
+        queues_[by_sensor_[place + 1]].prefetch(0, slice_ends_[0][by_sensor_[place + 1]]);
+      }
+      for (std::uint64_t first = std::max<std::uint64_t>(given, 1) - 1; first < end;
+           first += run.count) {
+        queue.get_run(first, end, layouts_.layouts, run);
+        run.carried = first < given;
+        take_run(run, slice);
+      }
+      given = end;
+    }
+    TRY(end_sensor(queue.sensor()));
+  }
+  return {};
 }
 
 }  // namespace freezeframe::storage

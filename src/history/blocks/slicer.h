@@ -1,11 +1,11 @@
-// Cuts records, which come in any order, into the slices of a block. Each waits in its sensor's
-// queue, and the end of a slice is found by a search of instants, so nothing is sorted by time.
+// Gathers a block's records, which come in any order, by sensor, and then cuts them into slices.
+// The end of a slice is found by a search of instants, so nothing is sorted by time.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "history/blocks/sensor_queue.h"
-#include "history/checkpoint.h"
+#include "log/batch_reader.h"
 
 namespace freezeframe::storage {
 
@@ -23,45 +23,48 @@ class Slicer {
 
   void add(const Records& records);
 
-  // Blocks. Adds its saved records that are stamped in (after, through].
-  Result<> add(const BatchRef& batch, BatchReader& reader, Instant after, Instant through);
+  // Blocks. Adds its saved records that are stamped in (after, through]. It and those before it are
+  // about that `share` of all the batches.
+  Result<> add(const BatchRef& batch, BatchReader& reader, Instant after, Instant through,
+               double share);
+
+  void drop_after(Instant instant);
 
   Amount waiting() const { return waiting_; }
   Amount in_picture() const { return in_picture_; }
+  std::size_t sensors() const;  // That have a record.
 
-  // The fewest that reach the limit, in the order of a range; or else all up to `through`. It
-  // holds until the queues change.
-  Cut cut(Amount limit, Instant through);
+  // The fewest that reach the limit, in the order of a range; or else all.
+  Cut cut(Amount limit);
 
-  // Gives the cut's runs, by sensor, each with a number for its sensor that counts from zero. They
-  // start with the picture before it. Returns the digest of its records.
-  using TakeRun = std::function<void(const RunColumns& run, std::size_t sensor_number)>;
-  DigestSum take(const Cut& cut, const TakeRun& take_run);
-
-  void drop_after(Instant instant);
+  // Makes the next slice of them. From then on, no record can be added or dropped.
+  void take(Cut cut);
 
   // The latest record of each sensor among those taken, by sensor.
   Records picture() const;
 
+  // Once all are taken. Gives each sensor's runs in turn, by slice, and then ends that sensor. In
+  // each slice they start with the picture before it.
+  using TakeRun = std::function<void(const RunColumns& run, std::size_t slice)>;
+  Result<> give_runs(const TakeRun& take_run, const std::function<Result<>(SensorId)>& end_sensor);
+
  private:
   std::uint32_t number_of(const Layout& layout) { return layouts_.intern(layout); }
   std::uint32_t number_of(SensorId sensor);
-  SensorQueue& queue_of(SensorId sensor);
-  void add(const Sheet& sheet, Instant after, Instant through);
   void put_in_order();
   void shorten(Cut& cut, Amount limit);
   void add_ties(Cut& cut, Amount limit, const std::vector<std::uint32_t>& numbers) const;
-  DigestSum digest_of(const Cut& cut);
 
   Records layouts_;  // Only its layouts.
   std::vector<SensorQueue> queues_;
   boost::unordered_flat_map<SensorId, std::uint32_t> numbers_;
-  std::size_t last_number_ = 0;
   std::vector<std::uint32_t> by_sensor_;
+  bool is_in_order_ = false;
+  std::size_t carried_ = 0;  // The first so many queues start with a record of the picture.
+  std::vector<SensorQueue::Mark> taken_;
+  std::vector<std::vector<std::uint32_t>> slice_ends_;  // In records of each queue.
   Amount waiting_;
   Amount in_picture_;
-  std::optional<DigestSum> digest_;  // Of all that wait, while that is cheap to keep.
-  RunColumns run_;
 };
 
 }  // namespace freezeframe::storage

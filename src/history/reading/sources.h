@@ -36,7 +36,9 @@ struct Sources {
   std::span<const GivenWay> given_way;        // The query's own.
 };
 
-// If the reader must stay in memory and cannot, this fails as `overloaded`.
+// Both need a `before` that has its digest. If the reader must stay in memory and cannot, they fail
+// as `overloaded`.
 Result<Checkpoint> checkpoint_at(Sources& sources, BatchReader& reader, Instant at);
+Result<DigestSum> digest_in_log(const Sources& sources, BatchReader& reader, Instant at);
 
 }  // namespace freezeframe::storage

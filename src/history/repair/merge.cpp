@@ -131,9 +131,10 @@ class Merger {
         records.append(some, 0, some.size());
         return true;
       }));
+      DigestSum at_end = digest_of(records, span.from, span.to);
+      if (TRY(block.digest(span.to)) != (at_end += *checkpoint.digest)) return differing_digests();
       BlockWriter writer(inputs_.shape, checkpoint);
       writer.add_all(span.to, records);
-      if (TRY(block.digest(span.to)) != checkpoint.digest) return differing_digests();
       files_.push_back(TRY(writer.save(tree_.folder())));
     }
     return {};

@@ -23,10 +23,14 @@ class UncachedFile final : public File {
 
   Result<std::size_t> read(std::uint64_t offset, std::span<std::uint8_t> into) override {
     constexpr std::size_t request_min = 32 << 10;
+    if (into.size() >= request_min) {
+      bytes_read_ += into.size();
+      return file_->read_from_disk(offset, into);
+    }
     if (offset < start_ || offset + into.size() > start_ + window_.size()) {
       const std::uint64_t size = TRY(file_->size());
       start_ = offset;
-      window_.resize(std::min(std::max(into.size(), request_min), size - std::min(size, offset)));
+      window_.resize(std::min<std::uint64_t>(request_min, size - std::min(size, offset)));
       window_.resize(TRY(file_->read_from_disk(offset, window_)));
       bytes_read_ += window_.size();
     }

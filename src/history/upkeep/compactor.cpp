@@ -1,7 +1,7 @@
 #include "history/upkeep/compactor.h"
 
-#include <bit>
 #include "base/check.h"
+#include "history/blocks/block_writer.h"
 #include "history/timing.h"
 #include "log/twin_file.h"
 
@@ -16,16 +16,6 @@ constexpr std::ptrdiff_t closed_streams_max = 64;
 constexpr std::size_t base_bytes_per_sensor = 100;
 constexpr std::size_t small_base_bytes = 1 << 20;
 constexpr Duration expiry_put_off_max = 10s;
-
-// The instant with the most zeros at the end of its binary form. Replicas whose bases differ soon
-// cut at the same one, given a third of a block to a whole one to choose from. Then they write the
-// same files again, and a tier stores those once.
-Instant roundest_in(Instant least, Instant greatest) {
-  const std::int64_t low = least.time_since_epoch().count() - 1;
-  const std::int64_t high = greatest.time_since_epoch().count();
-  const std::uint64_t step = std::bit_floor(static_cast<std::uint64_t>(low ^ high));
-  return Instant(Duration(high & ~static_cast<std::int64_t>(step - 1)));
-}
 
 }  // namespace
 
@@ -44,6 +34,8 @@ void Compactor::configure(const Config& config) {
   has_revisions_ = config.has_side_streams();
   retention_.set(settings);
   retention_.note_absences(config);
+  const bool will_rewrite = !retention_.is_brief() || shape_.rewrites_all;
+  store_.edge_hashes = !is_live_ || !will_rewrite || config.level < FeatureLevel::release_0_9;
   rollup_steps_ = ends_of_former_steps(config.former_rollups);
   if (settings.rollup) rollup_steps_.push_back({end_of_time, *settings.rollup});
   closed_seals_.clear();
@@ -258,13 +250,12 @@ void Compactor::build(const BaseStep& step) {
   ChangeInputs inputs{shape_,
                       step,
                       step.rewrite ? store_.sources_of(store_.index.overlapping(base.at(), step.to))
-                                   : store_.sources_at(step.to),
+                                   : store_.sources_for_checkpoint(step.to),
                       {},
                       spans_to_keep(),
                       lapses(),
                       has_revisions_,
                       store_.frontier != end_of_time};
-  inputs.sources.after.reset();
   inputs.shape.format = format_;
   // Each slice repeats the picture, and such a block must be no larger than its log.
   if (is_cramped() && retention_.is_pressed()) inputs.shape.slice_records = shape_.block_bytes;

@@ -53,7 +53,7 @@ Records untidy_fleet(std::mt19937_64& random) {
 }
 
 std::vector<BatchRef> batches_of(const Records& records, std::span<const std::uint32_t> order,
-                                 std::size_t size, bool with_digests) {
+                                 std::size_t size) {
   std::vector<BatchRef> batches;
   for (; !order.empty(); order = order.subspan(size)) {
     size = std::min(size, order.size());
@@ -64,7 +64,6 @@ std::vector<BatchRef> batches_of(const Records& records, std::span<const std::ui
         BatchView::of(encode_batch(batch.stream, batch.number, block_start, content)).value();
     batch.stamps = {batch.recent->batch().least, batch.recent->batch().greatest};
     batch.seal = block_start;
-    if (with_digests) batch.hashed = digest_of(*batch.recent, Instant::min(), Instant::max());
   }
   return batches;
 }
@@ -129,17 +128,17 @@ TEST(BlockWriter, GivesTheSameFilesHoweverTheRecordsWereBatched) {
     const Records records = untidy_fleet(random);
     const std::vector<Instant> ends{block_start + 1ms * (random() % 50), block_start + 1s};
     Rows order = all_rows_of(records);
-    Rewritten in_order(shape, batches_of(records, order, 1 + random() % 40, true), ends);
+    Rewritten in_order(shape, batches_of(records, order, 1 + random() % 40), ends);
     in_order.expect_just(records);
 
     std::ranges::stable_sort(order, {}, [&](std::uint32_t row) { return records.sensor[row]; });
-    ASSERT_EQ(in_order.index, Rewritten(shape, batches_of(records, order, 300, false), ends).index);
+    ASSERT_EQ(in_order.index, Rewritten(shape, batches_of(records, order, 300), ends).index);
     std::ranges::shuffle(order, random);
-    ASSERT_EQ(in_order.index, Rewritten(shape, batches_of(records, order, 70, true), ends).index);
+    ASSERT_EQ(in_order.index, Rewritten(shape, batches_of(records, order, 70), ends).index);
   }
 }
 
-TEST(BlockWriter, TakesMoreOverlappingBatchesThanItMayHoldInPasses) {
+TEST(BlockWriter, EndsEarlyIfOverlappingBatchesHaveMoreThanItMayHold) {
   const Layout layout{field_of(blob, 64 << 10)};
   Records by_sensor;
   for (std::uint32_t id = 0; id < 12; ++id) {
@@ -150,12 +149,13 @@ TEST(BlockWriter, TakesMoreOverlappingBatchesThanItMayHoldInPasses) {
     }
   }
   const Records sorted = in_range_order(by_sensor);
-  const HistoryShape shape{.block_bytes = 30 << 20};
+  const HistoryShape shape{.block_bytes = 8 << 20};
   const Rows order = all_rows_of(sorted);
-  Rewritten overlapping(shape, batches_of(by_sensor, order, 50, true), {end_of_time});
+  Rewritten overlapping(shape, batches_of(by_sensor, order, 50), {end_of_time});
   overlapping.expect_just(sorted);
+  EXPECT_GE(overlapping.blocks.size(), 3);
   EXPECT_EQ(overlapping.index,
-            Rewritten(shape, batches_of(sorted, order, 50, true), {end_of_time}).index);
+            Rewritten(shape, batches_of(sorted, order, 50), {end_of_time}).index);
 }
 
 // How many of so many runs are tried, if their planes all have that size.

@@ -8,6 +8,7 @@ namespace freezeframe::storage {
 inline Bytes run_of(const Records& records, BlockFormat format = BlockFormat::first) {
   SensorQueue queue(records.sensor[0]);
   for (std::size_t row = 0; row < records.size(); ++row) queue.add(records[row], 0);
+  queue.sort();
   RunColumns run;
   queue.get_run(0, records.size(), records.layouts, run);
   Bytes bytes;
