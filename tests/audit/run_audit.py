@@ -54,6 +54,8 @@ def parse_options() -> argparse.Namespace:
                         help="add triggers, and check each firing and its held span")
     parser.add_argument("--rollups", action="store_true",
                         help="keep rollups, and ask for summaries again once the records are gone")
+    parser.add_argument("--bridges", action="store_true",
+                        help="add writers with spools and a consumer, and kill those too")
     parser.add_argument("--only", nargs="+", default=[], metavar="FAULT",
                         help="draw only these, by their names in the folder's events.log; "
                              "or play only these drills")
@@ -91,7 +93,8 @@ def make_record(options: argparse.Namespace, folder: Path) -> Record:
             run_drills(site, trial.record, options.only)
         else:
             trial.run(options.seconds, options.period, upgrade_to,
-                      Features(options.tier, options.classes, options.triggers, options.rollups))
+                      Features(options.tier, options.classes, options.triggers, options.rollups,
+                               options.bridges))
     finally:
         site.close()
     trial.record.troubles += site.crashes

@@ -49,6 +49,11 @@ def test_triggers_miss_no_fault_while_sensors_and_nodes_come_and_go(tmp_path: Pa
           "kill_node", "kill_cluster")
 
 
+def test_writers_with_spools_and_a_consumer_lose_and_repeat_nothing(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "5", "--seconds", "20", "--bridges", "--only", "kill_bridge",
+          "kill_node", "kill_cluster", "pause_node")
+
+
 def test_a_group_that_starts_with_two_wrong_clocks_saves_nothing_ahead(tmp_path: Path) -> None:
     audit(tmp_path, "--seed", "1", "--only", TWO_CLOCKS[0])
 

@@ -1,4 +1,4 @@
-"""The faults of classes, triggers and rollups that the audit's checker must notice."""
+"""The faults of classes, triggers, rollups and bridges that the audit's checker must notice."""
 
 import math
 import sys
@@ -9,6 +9,7 @@ from harness import ROOT
 
 sys.path.insert(0, str(ROOT / "tests" / "audit"))
 from audit.bays import Faults  # noqa: E402
+from audit.bridges import check_bridged  # noqa: E402
 from audit.checker import check  # noqa: E402
 from audit.history import History  # noqa: E402
 from audit.record import (EXPIRED, ROLLUP_STEP, Firing, Hold, Listing, Move, Read,  # noqa: E402
@@ -188,3 +189,13 @@ def test_each_fault_of_a_bay_must_fire_once_and_be_held(fired: list[int], held: 
                                                         words: list[str]) -> None:
     faults = Faults({1: 10}, {2}, {"a": fired}, {"a": held})
     assert [breach.what.split()[3] for breach in faults.breaches()] == words
+
+
+def test_a_bridged_value_that_is_lost_or_repeated_is_noticed() -> None:
+    def broken(stored: list[int], consumed: list[int]) -> list[str]:
+        accepted, has, got = ([("a", n) for n in each] for each in ([1, 2, 3], stored, consumed))
+        return [breach.promise for breach in check_bridged(accepted, has, [("a", 3)], got)]
+
+    assert broken([1, 2], [2, 1]) == []
+    assert broken([1], [1]) == broken([1, 2, 2], [1, 2, 2]) == ["D86"]
+    assert broken([1, 2], [1]) == broken([1, 2], [1, 2, 2]) == ["D87"]

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 from .asking import serving
 from .backups import read_restored
 from .bays import BAYS, bays, replace_watcher
+from .bridges import BRIDGED, Bridges
 from .chains import write_chains
 from .classes import change_class, classes
 from .expiry import outlive_records, start_rollups
@@ -51,6 +52,7 @@ class Features(NamedTuple):
     classes: bool = False
     triggers: bool = False
     rollups: bool = False
+    bridges: bool = False
 
 
 @contextlib.contextmanager
@@ -203,6 +205,13 @@ class Trial:
             extras.enter_context(bays(operator, record, self._seed, features.classes))
             self._datasets.append(BAYS)
             self._faults_of_features += [replace_watcher]
+            self._wait_until_whole()
+        if features.bridges:
+            operator.run("dataset", "create", BRIDGED, "--groups", 2, "--lateness",
+                         "500ms").check_returncode()
+            extras.enter_context((bridges := Bridges(operator, record)).running())
+            self._datasets.append(BRIDGED)
+            self._faults_of_features += [bridges.kill_bridge] * 3
             self._wait_until_whole()
         if features.classes:
             extras.enter_context(classes(operator, record, self._seed))
