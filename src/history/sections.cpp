@@ -48,15 +48,25 @@ Result<const BatchContent*> Section::read(const Member& member, BatchReader& rea
   return reader.read({.stream = stream_, .number = member.number, .place = member.place});
 }
 
+Result<std::shared_ptr<const BatchView>> Section::view(const Member& member,
+                                                       BatchReader& reader) const {
+  return reader.view({.stream = stream_, .number = member.number, .place = member.place});
+}
+
 // No lock is held meanwhile: a look-up that is kept off the cores must not hold up a read.
 Result<std::shared_ptr<const Outline>> Section::outline(BatchReader& reader) const {
   if (const std::lock_guard lock(mutex_); outline_) return outline_;
   if (!reader.may_block()) return would_block();
   OutlineBuilder builder;
   for (const Member& member : members_) {
-    const BatchContent& content = *TRY(read(member, reader));
-    builder.add_keys(rejected_ ? content.rejected : content.saved);
-    for (std::size_t row = 0; rejected_ && row < content.rejected.size(); ++row) {
+    const std::shared_ptr<const BatchView> batch = TRY(view(member, reader));
+    if (!rejected_) {
+      batch->for_each_streak({}, [&](const Streak& streak) { builder.add_keys(streak); });
+      continue;
+    }
+    const BatchContent& content = batch->rest();
+    builder.add_keys(content.rejected);
+    for (std::size_t row = 0; row < content.rejected.size(); ++row) {
       if (!is_shown(content.reasons[row], content.rejected.stamp[row])) continue;
       builder.add_time(content.rejected.sensor[row], content.rejected.stamp[row]);
     }

@@ -31,6 +31,7 @@ class Section {
 
   // These fail as `overloaded` if they need the disk and the reader must stay in memory.
   Result<const BatchContent*> read(const Member& member, BatchReader& reader) const;
+  Result<std::shared_ptr<const BatchView>> view(const Member& member, BatchReader& reader) const;
   Result<std::shared_ptr<const Outline>> outline(BatchReader& reader) const;
 
   // Null unless someone has worked them out, and keeps them alive.

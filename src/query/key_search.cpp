@@ -129,23 +129,9 @@ class KeySearch {
     FoundRuns runs;
     std::size_t place = 0;
     for (const KeyRun& run : keys_.runs()) {
-      const SensorId sensor = run.first.sensor;
-      const auto last = std::ranges::lower_bound(latest, sensor, {}, &Key::sensor);
-      const bool any_expired = last != latest.end() && last->sensor == sensor;
-      const Passed passed(base, sensor, any_expired ? std::optional(*last) : std::nullopt);
-      for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
-        if (found_[place++]) {
-          append_key(runs.known, key);
-          if (fingerprints_.empty()) continue;
-          runs.fingerprints.resize(runs.known.size());
-          runs.fingerprints.back() += fingerprints_[place - 1];
-        } else if (contains(base.lapsed_runs, key)) {
-          append_key(runs.expired, key);
-          append_key(runs.retained.lapsed, key);
-        } else if (passed.has(key)) {
-          append_key(runs.expired, key);
-        }
-      }
+      list_known(run, place, runs);
+      list_expired(run, place, latest, runs);
+      place += run.count;
     }
     if (!runs.expired.empty()) TRY(describe_kept(runs.retained));
     if (!runs.retained.held.empty()) TRY(list_unjudged(runs));
@@ -155,21 +141,73 @@ class KeySearch {
   }
 
  private:
-  bool tick_off(std::size_t place, const Records& records, std::size_t row, Verdict verdict) {
-    if (found_[place]) return false;
-    if (!fingerprints_.empty()) {
-      fingerprints_[place] = fingerprint_of(records.time[row], records.flags[row],
-                                            records.values_of(row), verdict == Verdict::future);
+  // Here and below, `place` is that of the run's first key.
+  void list_known(const KeyRun& run, std::size_t place, FoundRuns& runs) const {
+    const std::span found = std::span(found_).subspan(place, run.count);
+    for (auto first = found.begin(); (first = std::find(first, found.end(), 1)) != found.end();) {
+      const std::size_t nth = first - found.begin();
+      const std::size_t count = std::find(first, found.end(), 0) - first;
+      append_key(runs.known, {run.first.sensor, run.first.session, run.first.seq + nth});
+      runs.known.back().count += count - 1;
+      first += static_cast<std::ptrdiff_t>(count);
+      if (fingerprints_.empty()) continue;
+      runs.fingerprints.resize(runs.known.size());
+      for (const std::uint64_t each : std::span(fingerprints_).subspan(place + nth, count))
+        runs.fingerprints.back() += each;
     }
-    found_[place] = true;
+  }
+
+  void list_expired(const KeyRun& run, std::size_t place, const std::vector<Key>& latest,
+                    FoundRuns& runs) const {
+    if (left_ == 0 || std::ranges::count(std::span(found_).subspan(place, run.count), 0) == 0)
+      return;
+    const Base& base = sources_.tree.base();
+    const SensorId sensor = run.first.sensor;
+    const auto last = std::ranges::lower_bound(latest, sensor, {}, &Key::sensor);
+    const bool any_expired = last != latest.end() && last->sensor == sensor;
+    const Passed passed(base, sensor, any_expired ? std::optional(*last) : std::nullopt);
+    for (Key key = run.first; key.seq - run.first.seq < run.count; ++key.seq) {
+      if (found_[place++] != 0) continue;
+      const bool has_lapsed = contains(base.lapsed_runs, key);
+      if (has_lapsed) append_key(runs.retained.lapsed, key);
+      if (has_lapsed || passed.has(key)) append_key(runs.expired, key);
+    }
+  }
+
+  bool tick_off(std::size_t place, const Record& record, Verdict verdict) {
+    if (found_[place] != 0) return false;
+    if (!fingerprints_.empty()) {
+      fingerprints_[place] =
+          fingerprint_of(record.time, record.flags, record.values, verdict == Verdict::future);
+    }
+    found_[place] = 1;
     --left_;
     return true;
+  }
+
+  // A standby asks about every record, and mostly needs only the heads of their streaks.
+  bool take_saved(const BatchView& batch) {
+    std::size_t hint = 0;
+    batch.for_each_streak({}, [&](const Streak& streak) {
+      keys_.match(streak, hint, [&](std::size_t nth, std::size_t place, std::size_t count) {
+        if (verdicts_ == nullptr && fingerprints_.empty()) {
+          for (std::uint8_t& found : std::span(found_).subspan(place, count))
+            left_ -= 1 - std::exchange(found, 1);
+          return;
+        }
+        for (; count > 0; --count, ++nth) {
+          if (tick_off(place++, streak[nth], Verdict::saved) && verdicts_ != nullptr)
+            verdicts_->saved.push_back(streak[nth]);
+        }
+      });
+    });
+    return left_ > 0;
   }
 
   bool take_saved(const Records& records) {
     rows_.clear();
     keys_.match(records, [&](std::uint32_t row, std::size_t place) {
-      if (tick_off(place, records, row, Verdict::saved)) rows_.push_back(row);
+      if (tick_off(place, records[row], Verdict::saved)) rows_.push_back(row);
     });
     if (verdicts_ != nullptr) verdicts_->saved.append(records, rows_);
     return left_ > 0;
@@ -178,13 +216,13 @@ class KeySearch {
   Result<> search_log() {
     std::ranges::sort(sources_.batches, std::greater(), &BatchRef::reach);
     for (const BatchRef& batch : sources_.batches) {
-      if (!take_saved(TRY(reader_.read(batch))->saved)) return {};
+      if (!take_saved(*TRY(reader_.view(batch)))) return {};
     }
     for (const auto& section : boost::adaptors::reverse(sources_.saved)) {
       if (TRY(section->outline(reader_))->sensors_with(keys_).empty()) continue;
       for (const Section::Member& member : boost::adaptors::reverse(section->members())) {
         if (!member.times.meets(after_, span_.greatest)) continue;
-        if (!take_saved(TRY(section->read(member, reader_))->saved)) return {};
+        if (!take_saved(*TRY(section->view(member, reader_)))) return {};
       }
     }
     return {};
@@ -196,7 +234,7 @@ class KeySearch {
     for (const KeyRun& run : keys_.runs()) {
       const auto end = first + static_cast<std::ptrdiff_t>(run.count);
       if ((sensors.empty() || sensors.back() != run.first.sensor) &&
-          std::find(first, end, false) != end) {
+          std::find(first, end, 0) != end) {
         sensors.push_back(run.first.sensor);
       }
       first = end;
@@ -272,7 +310,7 @@ class KeySearch {
         const Key key = position_of(entries.records, row).key;
         if (!stands_for_its_key(entries.reasons[row], key) && &entries != &conflicts) {
           conflicts.append(entries, std::span(&row, 1));
-        } else if (tick_off(*keys_.place_of(key), entries.records, row, entries.reasons[row])) {
+        } else if (tick_off(*keys_.place_of(key), entries.records[row], entries.reasons[row])) {
           rows_.push_back(row);
         }
       }
@@ -342,7 +380,7 @@ class KeySearch {
   Result<KeyRuns> saved_in_files() {
     TRY(search_files(sources_.tree.base().roots));
     std::size_t place = 0;
-    return keys_where(keys_.runs(), [&](const Key&) -> bool { return found_[place++]; });
+    return keys_where(keys_.runs(), [&](const Key&) { return found_[place++] != 0; });
   }
 
   Result<std::vector<Key>> keys_at_horizon() {
@@ -371,7 +409,7 @@ class KeySearch {
   const Instant after_;
   const bool paced_;
   FoundKeys* const verdicts_;
-  std::vector<bool> found_;                  // By place in `keys_`.
+  std::vector<std::uint8_t> found_;          // 0 or 1, by place in `keys_`.
   std::vector<std::uint64_t> fingerprints_;  // Likewise, if they are wanted.
   std::size_t left_;
   std::vector<std::uint32_t> rows_;

@@ -4,7 +4,7 @@ namespace freezeframe::gateway {
 
 // All of a gateway's groups are asked in one turn.
 Uptime FrontierWatch::ask(bool urgently) {
-  const Duration step = urgently ? period / 10 : period;
+  const Duration step = urgently ? period / 10 : usual_step();
   const StreamWriter* writer = group_.stream.writer();
   if (writer == nullptr || writer->replicas().empty()) return never;
   if (context_.now.steady >= next_multiple(asked_at_, step)) {

@@ -14,7 +14,7 @@ class FrontierWatch {
   // past its move.
   Instant frontier() const { return frontier_; }
   Instant slot_sealed() const { return slot_sealed_; }
-  bool is_fresh() const { return context_.now.steady < heard_at_ + 2 * period; }
+  bool is_fresh() const { return context_.now.steady < heard_at_ + period + usual_step(); }
 
   // Call it in each turn in which the frontier is wanted; `urgently` if a seal waits for it.
   Uptime ask(bool urgently);
@@ -27,8 +27,10 @@ class FrontierWatch {
   void doubt_after(Instant instant) { frontier_ = std::min(frontier_, instant); }
 
  private:
-  // A standby holds this much more than it must, which costs less than waking the replicas.
   static constexpr Duration period = 10ms;
+
+  // A standby holds this much more than it must, which costs less than waking the replicas.
+  Duration usual_step() const { return group_.stream.standing_by() ? 2 * period : period; }
 
   Context& context_;
   GroupState& group_;

@@ -14,9 +14,9 @@ constexpr std::size_t verdicts_bytes_max = 4 * Parcel::bytes_max;
 constexpr std::size_t keys_bytes_max = 16 * Parcel::bytes_max;
 
 // One that is not full follows the last by this long, unless a script waits for it.
-// A standby's are sooner, so that a quiet run does not touch its spool.
+// A standby's follow each frontier that it hears, so that a quiet run does not touch its spool.
 constexpr Duration small_lookup_every = 50ms;
-constexpr Duration standby_lookup_every = 20ms;
+constexpr Duration standby_lookup_every = 15ms;
 
 // In this time the other of a pair has logged what reached it late.
 constexpr Duration retry_after = 100ms;
@@ -34,10 +34,6 @@ constexpr Duration writer_ahead_max = 10min;
 // By then a standby that keeps up has logged a record that the frontier has passed.
 constexpr Duration miss_age_max = 1s;
 
-// A standby asks about a sensor's keys as one run, across gaps of up to this many. It asks about no
-// more of a device's than it has, or their fingerprints would differ.
-constexpr std::uint64_t run_gap_max = 15;
-
 // A verdict comes with its whole record. So a standby asks for those of its spool's records only
 // once it has this few left, or a long spool would fill its link.
 constexpr std::uint64_t standby_verdicts_max = 1 << 16;
@@ -48,23 +44,14 @@ KeyRuns joined(KeyRuns runs) {
   std::ranges::sort(runs, {}, &KeyRun::first);
   KeyRuns apart;
   for (const KeyRun& run : runs) {
-    if (apart.empty() || run.first > apart.back().last()) {
+    if (apart.empty() ||
+        (run.first > apart.back().last() && !apart.back().is_followed_by(run.first))) {
       apart.push_back(run);
     } else if (run.last() > apart.back().last()) {
       apart.back().count = run.last().seq - apart.back().first.seq + 1;
     }
   }
   return apart;
-}
-
-// False if the key is too far from the run.
-bool stretch(KeyRun& run, const Key& key, std::uint64_t gap_max) {
-  const std::uint64_t first = std::min(run.first.seq, key.seq);
-  const std::uint64_t width = std::max(run.last().seq, key.seq) - first;
-  if (key.session != run.first.session || width > run.count + gap_max) return false;
-  run.first.seq = first;
-  run.count = width + 1;
-  return true;
 }
 
 }  // namespace
@@ -148,9 +135,11 @@ std::size_t LateLane::sort_next() {
 }
 
 template <class Take>
-std::size_t LateLane::unpack(Parcel parcel, Take take) {
+std::size_t LateLane::unpack(Parcel parcel, Take take, const KeyRuns* unanswered) {
   Sensors& sensors = group_.sensors;
   parcel.records->for_each([&](Offer& offer, Instant stamp, std::uint32_t /*layout*/) {
+    if (unanswered != nullptr && !contains(*unanswered, offer.key))
+      return void(++context_.answered);
     const std::optional<std::uint32_t> index = sensors.find_here(offer.key.sensor);
     if (!index) return context_.reroute(Held(offer, stamp, parcel.arrival));
     const Key key = offer.key;
@@ -230,7 +219,7 @@ std::size_t LateLane::resolve(Parcel parcel) {
     context_.give_back(std::move(parcel.records));
     return 0;
   }
-  const std::size_t count = unpack(std::move(parcel), [&](const Item& item) {
+  const auto take = [&](const Item& item) {
     const Key& key = item.offer.key;
     const std::uint32_t layout = group_.sensors.hot(item.index).layout;
     if ((origin == Origin::recovered && lookup_.found(key)) || lookup_.may_differ(key)) {
@@ -248,7 +237,11 @@ std::size_t LateLane::resolve(Parcel parcel) {
       return defer(item);
     }
     place(item, Held::Search::found_nothing, lookup_.scope().frontier);
-  });
+  };
+  // The two of a pair each lose a few records of their own, so most parcels may have one such.
+  const bool known_will_do = !is_owed_a_verdict(origin) && !lookup_.may_any_differ();
+  const std::size_t count =
+      unpack(std::move(parcel), take, known_will_do ? lookup_.not_found() : nullptr);
   lookup_.report();
   if (!handed_.empty()) {
     std::erase_if(handed_at_, [this](const auto& each) {
@@ -440,24 +433,29 @@ void LateLane::compare_frames() {
 }
 
 KeyRuns LateLane::runs_in_first(std::size_t parcels, Instant& least_base, bool& any_moved) {
-  const std::uint64_t gap_max = context_.setup.options.session_of ? 0 : run_gap_max;
   KeyRuns runs;
+  KeyRuns of_parcel;
   boost::unordered_flat_map<SensorId, std::size_t> latest;
+  latest.reserve(group_.sensors.size());
   for (std::size_t nth = 0; nth < parcels; ++nth) {
-    doubtful_.parcels()[nth].records->for_each(
-        [&](const Offer& offer, Instant base, std::uint32_t) {
-          least_base = std::min(least_base, base);
-          const auto [entry, is_first] = latest.try_emplace(offer.key.sensor);
-          if (!is_first && stretch(runs[entry->second], offer.key, gap_max)) return;
-          entry->second = runs.size();
-          runs.push_back({offer.key});
-        });
+    of_parcel.clear();
+    least_base = std::min(least_base, doubtful_.parcels()[nth].records->list_keys(of_parcel));
+    for (const KeyRun& run : of_parcel) {
+      const auto [entry, is_first] = latest.try_emplace(run.first.sensor);
+      if (!is_first && runs[entry->second].is_followed_by(run.first)) {
+        runs[entry->second].count += run.count;
+      } else {
+        entry->second = runs.size();
+        runs.push_back(run);
+      }
+    }
   }
+  runs = joined(std::move(runs));
   any_moved = std::ranges::any_of(runs, [&](const KeyRun& run) {
     const std::optional<std::uint32_t> index = group_.sensors.find(run.first.sensor);
     return index && !group_.sensors[*index].stays.empty();
   });
-  return joined(std::move(runs));
+  return runs;
 }
 
 // ---- Memory ----

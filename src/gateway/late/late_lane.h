@@ -63,7 +63,7 @@ class LateLane {
   bool retry_deferred();
   std::size_t sort_next();
   template <class Take>
-  std::size_t unpack(Parcel parcel, Take take);
+  std::size_t unpack(Parcel parcel, Take take, const KeyRuns* unanswered = nullptr);
   std::size_t pass_skipped(const Parcel& parcel);
   std::size_t sort(Parcel parcel);
   void start_lookup();

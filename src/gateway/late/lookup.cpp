@@ -14,6 +14,24 @@ constexpr Duration ask_again_after = 4ms;
 constexpr Duration ask_paced_again_after = 50ms;
 constexpr Duration ask_again_after_max = 400ms;
 
+// Each of `known` lies within one of `asked`. Any other counts for nothing.
+KeyRuns without(const KeyRuns& asked, const KeyRuns& known) {
+  KeyRuns rest;
+  auto next = known.begin();
+  for (KeyRun left : asked) {
+    for (; left.count > 0 && next != known.end() && next->first <= left.last(); ++next) {
+      if (next->first < left.first) continue;
+      const std::uint64_t before = next->first.seq - left.first.seq;
+      if (before > 0) rest.push_back({left.first, before});
+      const std::uint64_t passed = before + std::min(next->count, left.count - before);
+      left.first.seq += passed;
+      left.count -= passed;
+    }
+    if (left.count > 0) rest.push_back(left);
+  }
+  return rest;
+}
+
 }  // namespace
 
 void add_keys_of(const Offer& offer, std::vector<Key>& keys) {
@@ -43,7 +61,7 @@ void Lookup::ask(KeyRuns keys, const Scope& scope) {
   const AskKeys& ask = start(AskKeys{.keys = std::move(keys),
                                      .with_fingerprints = bool(context_.setup.options.session_of)},
                              scope);
-  round_->runs = ask.keys;
+  round_->runs = round_->unknown = ask.keys;
 }
 
 void Lookup::ask(std::vector<Key> keys, const Scope& scope) {
@@ -108,6 +126,7 @@ void Lookup::on_message(GroupId from, const KeyMessage& message) {
       return !contains(known->retained.unjudged, key);
     };
     round_->known = known->known;
+    round_->unknown = without(round_->runs, round_->known);
     if (known->fingerprints.size() == known->known.size())
       round_->fingerprints = known->fingerprints;
     round_->expired = known->retained.unjudged.empty() ? known->expired

@@ -44,7 +44,10 @@ class Lookup {
   NodeId replica() const { return round_->replica; }  // Of this group, that was asked last.
   const Scope& scope() const { return round_->scope; }
   bool found(const Key& key) const { return contains(round_->known, key); }  // Among runs.
-  bool found_all() const { return !round_->runs.empty() && round_->known == round_->runs; }
+  bool found_all() const { return not_found() != nullptr && not_found()->empty(); }
+  const KeyRuns* not_found() const {  // Null unless it asked about runs.
+    return round_->runs.empty() ? nullptr : &round_->unknown;
+  }
 
   // For a device's frames, among runs. Give it each that was asked about. Then `may_differ` tells
   // whether the group may have another frame under a key, which only a whole verdict can settle.
@@ -80,6 +83,7 @@ class Lookup {
 
     KeyRuns runs;
     KeyRuns known;
+    KeyRuns unknown;
     std::vector<std::uint64_t> fingerprints;  // Of those runs, less each frame's that is compared.
     KeyRuns expired;
     std::vector<Retained> retained;  // From each group that has named any of those.

@@ -8,6 +8,7 @@
 
 #include "gateway/records/layouts.h"
 #include "gateway/records/own_flags.h"
+#include "wire/key_runs.h"
 #include "wire/sheet_writer.h"
 
 namespace freezeframe::gateway {
@@ -157,6 +158,9 @@ class RunTable {
   using Takes = std::function<Link*(const Stretch&)>;
   std::vector<std::uint32_t> take_runs(const RunTable& from, std::uint64_t batch,
                                        const Takes& takes);
+
+  // Adds its records' keys, in no order. Gives the least stamp.
+  Instant list_keys(KeyRuns& keys) const;
 
   std::size_t size() const { return size_; }
   auto sensors() const { return runs() | std::views::transform(&Run::sensor); }  // With repeats.

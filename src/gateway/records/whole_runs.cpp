@@ -48,6 +48,24 @@ void RunTable::add_causes(std::span<const Token> causes, std::span<const std::ui
     effects_.push_back(static_cast<std::uint32_t>(size_) + row);
 }
 
+Instant RunTable::list_keys(KeyRuns& keys) const {
+  const std::size_t first = keys.size();
+  Instant least = end_of_time;
+  for (const Run& run : runs()) {
+    keys.push_back({{run.sensor, run.session, run.first[0]}});
+    least = std::min(least, Instant{Duration(run.first[1])});
+  }
+  for (const Row& row : std::span(rows_).first(size_)) {
+    const Run& run = runs_[row.run];
+    if (run.step[0] == 1) {
+      keys[first + row.run].count = (row.place & 0xFF) + 1;
+    } else if ((row.place & 0xFF) > 0) {
+      keys.push_back({{run.sensor, run.session, run.at(0, row.place)}});
+    }
+  }
+  return least;
+}
+
 std::vector<std::uint32_t> RunTable::take_runs(const RunTable& from, std::uint64_t batch,
                                                const Takes& takes) {
   struct Taken {

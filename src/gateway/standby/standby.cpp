@@ -19,9 +19,9 @@ constexpr Duration lately = 30s;
 constexpr Duration old_backlog = 5s;
 constexpr Duration review_every = 100ms;
 
-// A replica's frontier is two batches old, so a writer's rests make it this much older with no
-// fault.
-constexpr Duration trails_for_rests = 20ms;
+// A replica's frontier is two batches old, and is asked for only now and then. So a writer's rests
+// make it this much older with no fault.
+constexpr Duration trails_for_rests = 30ms;
 
 // Beyond a sensor's period. Only some arrivals are noted, and they may come in bursts.
 constexpr Duration silent_after = 200ms;

@@ -42,16 +42,19 @@ KeySet KeySet::of(const Records& records) {
   return KeySet(std::move(runs));
 }
 
+std::span<const KeyRun> KeySet::runs_of(SensorId sensor, std::size_t& hint) const {
+  if (sensors_.empty() || sensor < sensors_.front() || sensor > sensors_.back()) return {};
+  const std::size_t place = freezeframe::place_of(sensors_, sensor, hint);
+  hint = place + (sensors_[place] == sensor ? 1 : 0);
+  return std::span(runs_).subspan(first_runs_[place], first_runs_[hint] - first_runs_[place]);
+}
+
 std::optional<std::size_t> KeySet::place_of(const Key& key) const {
-  if (sensors_.empty() || key.sensor < sensors_.front() || key.sensor > sensors_.back()) return {};
-  const std::size_t sensor = freezeframe::place_of(sensors_, key.sensor, 0);
-  if (sensors_[sensor] != key.sensor) return {};
-  const auto own =
-      std::span(runs_).subspan(first_runs_[sensor], first_runs_[sensor + 1] - first_runs_[sensor]);
-  const auto past = std::ranges::upper_bound(own, key, {}, &KeyRun::first);
-  if (past == own.begin() || key > std::prev(past)->last()) return {};
-  const std::size_t run = first_runs_[sensor] + (past - own.begin()) - 1;
-  return places_[run] + (key.seq - runs_[run].first.seq);
+  std::size_t hint = 0;
+  const std::span<const KeyRun> own = runs_of(key.sensor, hint);
+  const auto run = std::ranges::lower_bound(own, key, {}, &KeyRun::last);
+  if (run == own.end() || key < run->first) return {};
+  return places_[&*run - runs_.data()] + (key.seq - run->first.seq);
 }
 
 bool KeySet::meets(const Key& least, const Key& greatest) const {

@@ -5,8 +5,13 @@
 
 #include "freezeframe/records.h"
 #include "wire/key_runs.h"
+#include "wire/streak.h"
 
 namespace freezeframe::storage {
+
+inline bool counts_by_one(const Streak& streak) {
+  return streak.seqs.step == 1 && streak.seqs.wobble == nullptr;
+}
 
 class KeySet {
  public:
@@ -33,7 +38,27 @@ class KeySet {
     }
   }
 
+  // Calls `visit(nth, place, count)` for each stretch of the streak whose keys it has. `hint` makes
+  // that quick for streaks in order of sensor. It starts at zero.
+  template <class Visit>
+  void match(const Streak& streak, std::size_t& hint, Visit visit) const {
+    const std::span<const KeyRun> own = runs_of(streak.sensor, hint);
+    const std::uint32_t length = counts_by_one(streak) ? streak.count : 1;
+    for (std::uint32_t nth = 0; nth < streak.count && !own.empty(); nth += length) {
+      const KeyRun held{{streak.sensor, streak.session, streak.seqs[nth]}, length};
+      for (auto run = std::ranges::lower_bound(own, held.first, {}, &KeyRun::last);
+           run != own.end() && run->first <= held.last(); ++run) {
+        const std::uint64_t first = std::max(held.first.seq, run->first.seq);
+        visit(nth + (first - held.first.seq),
+              places_[&*run - runs_.data()] + (first - run->first.seq),
+              std::min(held.last().seq, run->last().seq) - first + 1);
+      }
+    }
+  }
+
  private:
+  std::span<const KeyRun> runs_of(SensorId sensor, std::size_t& hint) const;
+
   KeyRuns runs_;
   std::vector<std::size_t> places_{0};   // Of each run's first key, and then the size.
   std::vector<SensorId> sensors_;        // Rising.

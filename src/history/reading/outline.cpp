@@ -53,15 +53,28 @@ void cover(std::vector<Outline::Times>& times, const Outline::Times& added) {
   times[place].span.cover(added.span);
 }
 
+std::vector<Outline::Keys>& OutlineBuilder::spans_of(SensorId id) {
+  last_place_ = place_of(sensors_, id, last_place_ + 1, &Sensor::id);
+  if (last_place_ == sensors_.size() || sensors_[last_place_].id != id)
+    sensors_.insert(sensors_.begin() + static_cast<std::ptrdiff_t>(last_place_), {id});
+  return sensors_[last_place_].spans;
+}
+
 void OutlineBuilder::add_keys(const Records& records) {
-  for (std::size_t row = 0, place = 0; row < records.size(); ++row) {
+  for (std::size_t row = 0; row < records.size(); ++row) {
     const SensorId id = records.sensor[row];
-    place = place_of(sensors_, id, place + 1, &Sensor::id);
-    if (place == sensors_.size() || sensors_[place].id != id) {
-      sensors_.insert(sensors_.begin() + static_cast<std::ptrdiff_t>(place), {id});
-    }
-    add_key(sensors_[place].spans, {id, records.session[row], records.seq[row]});
+    add_key(spans_of(id), {id, records.session[row], records.seq[row]});
   }
+}
+
+void OutlineBuilder::add_keys(const Streak& streak) {
+  std::vector<Outline::Keys>& spans = spans_of(streak.sensor);
+  const auto key = [&](std::size_t nth) {
+    return Key{streak.sensor, streak.session, streak.seqs[nth]};
+  };
+  for (std::size_t nth = 0; nth < (counts_by_one(streak) ? 1 : streak.count); ++nth)
+    add_key(spans, key(nth));
+  spans.back().greatest = std::max(spans.back().greatest, key(streak.count - 1));
 }
 
 Outline OutlineBuilder::finish() {

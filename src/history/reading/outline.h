@@ -38,6 +38,7 @@ void cover(std::vector<Outline::Times>& times, const Outline::Times& added);
 class OutlineBuilder {
  public:
   void add_keys(const Records& records);
+  void add_keys(const Streak& streak);
   void add_time(SensorId sensor, Instant time) { cover(times_, {sensor, {time, time}}); }
   Outline finish();
 
@@ -47,7 +48,10 @@ class OutlineBuilder {
     std::vector<Outline::Keys> spans;
   };
 
+  std::vector<Outline::Keys>& spans_of(SensorId id);
+
   std::vector<Sensor> sensors_;  // By id.
+  std::size_t last_place_ = 0;
   std::vector<Outline::Times> times_;
 };
 

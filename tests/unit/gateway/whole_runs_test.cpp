@@ -3,6 +3,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "gateway/spool/spooled_runs.h"
 #include "support/memory_disk.h"
@@ -60,6 +61,23 @@ class WholeRuns : public testing::TestWithParam<unsigned> {
   Layouts layouts;
   RunTable table{layouts};
 };
+
+TEST_P(WholeRuns, TheirKeysAreListedExactly) {
+  std::multiset<Key> expected;
+  Instant least = end_of_time;
+  table.for_each([&](const Offer& offer, Instant stamp, std::uint32_t) {
+    expected.insert(offer.key);
+    least = std::min(least, stamp);
+  });
+  KeyRuns runs;
+  EXPECT_EQ(table.list_keys(runs), least);
+  std::multiset<Key> listed;
+  for (const KeyRun& run : runs) {
+    for (Key key = run.first; key <= run.last(); ++key.seq) listed.insert(key);
+  }
+  EXPECT_EQ(listed, expected);
+  EXPECT_LT(runs.size(), table.size() / 4);
+}
 
 TEST_P(WholeRuns, ComeBackFromTheSpoolUnchanged) {
   const ByTicket before = contents(table);
