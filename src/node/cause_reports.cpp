@@ -28,8 +28,9 @@ void CauseReports::watch(Peer asker, StreamId stream, const Key& key, bool may_b
   const std::uint64_t held = context_.history.held(stream).count;
   Watched& watched = streams_.try_emplace(stream, Watched{held}).first->second;
   if (watched.keys.size() >= keys_max) return;
-  const bool is_new =
-      watched.keys.insert_or_assign({key, asker}, now.steady + timing::cause_watched_for).second;
+  // A cause that is far back will never be found, and each batch would be searched for it.
+  const Lapse lapse{now.steady + timing::cause_watched_for, now.wall + timing::recent_cause};
+  const bool is_new = watched.keys.insert_or_assign({key, asker}, lapse).second;
   if (is_new && may_be_recent)
     watched.searched = std::min(watched.searched, held - std::min(held, batches_back));
 }
@@ -41,7 +42,7 @@ void CauseReports::on_turn(Now now) {
   const std::optional<Row> row = context_.replica.provisional_row(beginning_of_time);
   for (auto& [stream, watched] : streams_) {
     if (sweeps)
-      std::erase_if(watched.keys, [&](const auto& each) { return each.second <= now.steady; });
+      std::erase_if(watched.keys, [&](const auto& each) { return each.second.at <= now.steady; });
     if (row && row->held(stream) > watched.searched && !watched.reading && !watched.keys.empty() &&
         are_possible()) {
       read(stream, watched, row->epoch.term);
@@ -71,7 +72,7 @@ void CauseReports::read(StreamId stream, Watched& watched, const Term& term) {
 void CauseReports::report(const Batch& batch, Watched& watched, const Term& term) {
   watched.searched = batch.number;
   if (watched.keys.empty()) return;
-  const auto view = BatchView::of(batch);
+  const auto view = BatchView::of(batch, true);
   if (!view) return;
   const RunningSum sum = context_.history.sum_at(batch.stream, batch.number);
   std::map<Peer, CauseNews> news;
@@ -82,7 +83,7 @@ void CauseReports::report(const Batch& batch, Watched& watched, const Term& term
       news[asker].synced.push_back(
           {key, record->stamp, term, {batch.stream, batch.number}, sum, content_of(*record)});
     }
-    return record.has_value();
+    return record.has_value() || batch.seal >= each.second.at_seal;
   });
   for (auto& [asker, message] : news)
     context_.network.send(asker, {context_.group, KeyMessage{std::move(message)}});

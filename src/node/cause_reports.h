@@ -22,9 +22,13 @@ class CauseReports {
   void on_turn(Now now);
 
  private:
+  struct Lapse {
+    Uptime at;
+    Instant at_seal;
+  };
   struct Watched {
-    std::uint64_t searched = 0;                   // So many of its batches.
-    std::map<std::pair<Key, Peer>, Uptime> keys;  // With when each watch lapses.
+    std::uint64_t searched = 0;  // So many of its batches.
+    std::map<std::pair<Key, Peer>, Lapse> keys;
     bool reading = false;
   };
 

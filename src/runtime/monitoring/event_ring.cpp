@@ -39,6 +39,10 @@ void describe(const Message& message, EventRing::Event& event) {
       [&](const ShareReply& reply) { is(reply.answers.empty() ? 'y' : 's', {}, raw(reply.id)); },
       [](const auto& /*other*/) {},
   };
+  // Any other is known by its family and its place in that.
+  event.id = 100 * message.body.index();
+  if (const auto* body = std::get_if<KeyMessage>(&message.body)) event.id += body->index();
+  if (const auto* body = std::get_if<GroupMessage>(&message.body)) event.id += body->index();
   if (const auto* body = std::get_if<GroupMessage>(&message.body)) std::visit(on_body, *body);
   if (const auto* body = std::get_if<ReadMessage>(&message.body)) std::visit(on_body, *body);
 }
