@@ -256,7 +256,10 @@ void ReadService::hurry_for_crowd() {
   if (next == alone_.end()) return;
   const Instant at = next->first.at;
   const bool is_shared = std::next(next) != alone_.end() && std::next(next)->first.at == at;
-  context_.replica.expect(is_shared ? at : std::max(at, row->sealed + timing::crowd_batch_period));
+  // The others wait for a multiple of the period, which is the same at every replica and group.
+  const Duration past = (at - 1ns).time_since_epoch() % timing::crowd_batch_period + 1ns;
+  const bool is_exact = is_shared || at >= end_of_time - timing::crowd_batch_period;
+  context_.replica.expect(is_exact ? at : at - past + timing::crowd_batch_period);
 }
 
 // The seal that should follow `sealed`, for the sake of provisional reads.

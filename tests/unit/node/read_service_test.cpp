@@ -135,12 +135,16 @@ TEST_F(ReadServiceTest, AReadAskedAloneGetsOneReplyOnceItIsFinal) {
 
 TEST_F(ReadServiceTest, ACrowdsInstantsShareBatchesUnlessSeveralWantOne) {
   own_row = Row{.sealed = held};
-  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .alone = true});
+  constexpr Duration period = timing::crowd_batch_period;
+  const Instant multiple = start - start.time_since_epoch() % period + 2 * period;
+  for (const Instant at : {multiple, multiple - 1ms, multiple - period + 1ns}) {
+    ask({.query = PictureQuery{at}, .wait = 1s, .alone = true});
+    turn();
+    EXPECT_EQ(expected, multiple);
+  }
+  ask({.query = PictureQuery{multiple - period + 1ns}, .wait = 1s, .alone = true}, client_peer(2));
   turn();
-  EXPECT_EQ(expected, start + timing::crowd_batch_period);
-  ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .alone = true}, client_peer(2));
-  turn();
-  EXPECT_EQ(expected, start + 1ms);
+  EXPECT_EQ(expected, multiple - period + 1ns);
 }
 
 TEST_F(ReadServiceTest, OneReadersSlackDoesNotSlowAnother) {
