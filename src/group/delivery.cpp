@@ -40,7 +40,7 @@ void Delivery::update_row(Now now) {
   }
   if (!changed && !entering) return;
   const Instant sealed = std::max(row_.sealed, sealed_in(config));
-  has_new_rows_ |= std::exchange(row_.sealed, sealed) != sealed;
+  has_new_rows_ |= std::exchange(row_.sealed, sealed) != sealed || !state_.has_many_writers;
   note_row_changed();
 }
 

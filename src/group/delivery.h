@@ -23,6 +23,8 @@ class Delivery {
   void move_to(const Epoch& wanted);
   bool follows_askers() const;
 
+  bool is_in_step() const { return pace_.is_in_step(row_); }
+
   // Follows or makes a change of view, and raises `delivered` and the frontier.
   Pace::Advice advance();
 

@@ -27,6 +27,7 @@ class Intake {
   Uptime on_turn(Now now);
 
   bool has_room() const;
+  bool is_empty() const { return early_.empty(); }
 
   // Nothing, unless a batch that the writer has sent is missing and could be stored.
   std::optional<Lacking> gap_before(const Poll& poll) const;

@@ -10,6 +10,9 @@ namespace {
 // However slow a majority is, a member that has died is evicted after this.
 constexpr Duration slow_ack_time_max = 40 * timing::patience_max;
 
+// A peer's row comes inside the next batch, or the one after if its ack was slow.
+constexpr std::uint64_t relayed_batches_late = 2;
+
 template <class Counts>
 bool covers(const Row* row, const Counts& counts) {
   return row != nullptr &&
@@ -63,7 +66,32 @@ Pace::Advice Pace::review(const Row& mine) {
     watch(runner, outdated ? nullptr : row, majority, kept_out ? unheeded : advice);
   }
   advice.members = choose_members(replicas, mine);
+  const auto is_behind = [](const auto& each) { return each.second.behind_since.has_value(); };
+  const bool in_step = !advice.members && mine.epoch.view.members.size() == replicas.size() &&
+                       std::ranges::none_of(runners_, is_behind);
+  view_in_step_ = in_step ? std::optional(mine.epoch.view.number) : std::nullopt;
   return advice;
+}
+
+bool Pace::is_in_step(const Row& mine) const {
+  if (view_in_step_ != mine.epoch.view.number || term_ != mine.epoch.term) return false;
+  const auto is_just_before = [](std::uint64_t theirs, std::uint64_t own) {
+    return theirs <= own && own - theirs <= relayed_batches_late;
+  };
+  const Row* other = nullptr;
+  for (const auto& [node, runner] : runners_) {
+    if (runner.barred) return false;
+    if (node == state_.self) continue;
+    const Row* row = state_.rows.latest_row(node);
+    if (row == nullptr || row->epoch != mine.epoch) return false;
+    constexpr auto held = &Row::Entry::held;
+    if (other != nullptr
+            ? !std::ranges::equal(row->entries, other->entries, {}, held, held)
+            : !std::ranges::equal(row->entries, mine.entries, is_just_before, held, held))
+      return false;
+    other = row;
+  }
+  return true;
 }
 
 const Row* Pace::row_of(NodeId node) const {

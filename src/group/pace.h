@@ -26,6 +26,10 @@ class Pace {
   // Call on each turn while the replica is working. `mine` is its own row.
   Advice review(const Row& mine);
 
+  // Whether a review would find nothing to do: the last did, all are members, and the peers hold
+  // the same batches as each other, and all but the latest of this replica's.
+  bool is_in_step(const Row& mine) const;
+
   void on_ack_times(const AckTimes& times);
   void on_evicted(NodeId node);
   void on_hello(NodeId from, const Hello& hello);
@@ -70,6 +74,7 @@ class Pace {
   const ReplicaState& state_;
   FewByKey<NodeId, Runner, 3> runners_;
   Term term_;
+  std::optional<std::uint64_t> view_in_step_;           // Its number, if the last review found so.
   Duration majority_ack_time_{};                        // The latest, in this term.
   Duration usual_ack_time_ = timing::patience_min / 2;  // Of a majority, nine times in ten.
 };

@@ -8,6 +8,8 @@
 namespace freezeframe::protocol {
 namespace {
 
+constexpr Duration review_gap = 500us;
+
 // A term waits for each first member to fetch its cuts, which one that is full or far behind may
 // not do for long. With little else to write, it is also the quickest to report.
 bool awaits_a_better_member(const Config& config, const Reports& reports, const PeerTable& peers,
@@ -104,7 +106,7 @@ void Proposer::note_overruled_silences(const Config& config, Now now) {
 }
 
 std::optional<Wedge> Proposer::on_turn(Now now) {
-  if (now.steady >= next_turn()) review(now);
+  if (now.steady >= std::min(next_turn(), first_silence_due())) review(now);
   if (now.steady < propose_at_) return std::nullopt;
   if (promises_since_commit_ > 0) RARE_PATH("term: retried after a timeout");
   counter_seen_ =
@@ -123,7 +125,23 @@ std::optional<Wedge> Proposer::on_turn(Now now) {
   return proposal_;
 }
 
+Uptime Proposer::watch_silences(Now now) {
+  for (Watched& each : watched_) {
+    const Duration left = each.asked_about_after - silence_.of(each.stream);
+    if (left > 0ns)
+      each.review_at = now.steady + std::max(left + silence_.rest_left(each.stream), review_gap);
+  }
+  return first_silence_due();
+}
+
+Uptime Proposer::first_silence_due() const {
+  Uptime first = never;
+  for (const Watched& each : watched_) first = std::min(first, each.review_at);
+  return first;
+}
+
 void Proposer::review(Now now) {
+  watched_.clear();
   requests_.allow_for_distance(state_.allowance());
   if (!proposal_ || now.steady >= promised_at_ + timeout()) requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
@@ -152,8 +170,12 @@ void Proposer::review(Now now) {
     if (until_asking <= 0ns && vouchable_silence(stream.id, now) < patience) peers_.ask_all();
     if (left <= 0ns) continue;
     const Duration wait = until_asking > 0ns ? until_asking : left;
-    review_at_ =
-        std::min(review_at_, now.steady + std::clamp<Duration>(wait, 500us, timing::heartbeat));
+    const Uptime at = now.steady + std::clamp(wait, review_gap, timing::heartbeat);
+    if (patience < stream.grace) {
+      watched_.push_back({stream.id, patience - patience / 4, at});
+    } else {
+      review_at_ = std::min(review_at_, at);
+    }
   }
 }
 

@@ -38,12 +38,23 @@ class Proposer {
   std::optional<Wedge> on_turn(Now now);
   Uptime next_turn() const { return std::min(review_at_, propose_at_); }
 
+  // When a silence may next call for a review. Each batch puts that off, so call it on each turn.
+  Uptime watch_silences(Now now);
+
   bool has_quorum(Now now) const;
 
   // Whether its proposals have waited on that stream's split. After a restart no row shows one.
   bool waits_on_split(StreamId stream) const { return undecided_.contains(stream); }
 
  private:
+  // A stream that is given up on sooner than its grace, since a standby waits for it.
+  struct Watched {
+    StreamId stream{};
+    Duration asked_about_after{};
+    Uptime review_at = never;
+  };
+
+  Uptime first_silence_due() const;
   void review(Now now);
   std::optional<Nodes> roster_with_stand_ins(Now now) const;  // Empty if it takes none.
   void greet_stand_ins(Now now);
@@ -80,6 +91,7 @@ class Proposer {
   Uptime greet_stand_ins_at_ = long_ago;
   Uptime review_at_ = long_ago;
   Uptime propose_at_ = never;
+  Few<Watched, 2> watched_;
 };
 
 }  // namespace freezeframe::protocol

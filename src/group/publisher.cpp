@@ -157,11 +157,37 @@ void Publisher::on_poll(Peer from, const Poll& poll, Now now) {
   }
 }
 
-// The asker may be waiting for a batch that is still being synced here, so the next change goes
-// to it too.
-void Publisher::on_row_wanted(NodeId from, Now now) {
-  if (!contains(owed_an_answer_, from)) owed_an_answer_.push_back(from);
-  direct_until_ = now.steady + delivery_.patience();
+// Readers make all replicas ask at once, and questions that cross are each other's answers. But a
+// question that is repeated shows that an answer was lost.
+void Publisher::on_row_wanted(NodeId from, const RowUpdate& question, Now now) {
+  const auto [entry, is_new] = askers_.try_emplace(from);
+  Asker& asker = entry->second;
+  if (is_new) asker.seal_told = seal_told_;
+  const bool is_for_a_reader = question.awaited != end_of_time;
+  if (!is_for_a_reader || question.row.sealed == asker.own.sealed) {
+    asker.changes_told = 0;
+    asker.seal_told = beginning_of_time;
+  }
+  const bool wants_any_change =
+      !is_for_a_reader || (asker.awaited == end_of_time && now.steady < asker.until);
+  asker.awaited = wants_any_change ? end_of_time : question.awaited;
+  asker.own = question.row;
+  asker.until = now.steady + delivery_.patience();
+}
+
+// It may be waiting for a batch that is still being synced here. A reader's wait has no end.
+bool Publisher::Asker::is_owed(const Row& row, std::uint64_t changes, Now now) const {
+  if (awaited == end_of_time) return changes != changes_told && now.steady < until;
+  return row.sealed >= awaited && seal_told < std::min(row.sealed, own.sealed);
+}
+
+void Publisher::Asker::on_told(const Row& row, std::uint64_t changes) {
+  changes_told = changes;
+  seal_told = row.sealed;
+  if (until != long_ago && row.epoch == own.epoch &&
+      std::ranges::equal(row.entries, own.entries, std::greater_equal(), &Row::Entry::held,
+                         &Row::Entry::held))
+    until = long_ago;
 }
 
 void Publisher::tell_config(Peer to, Now now) {
@@ -209,6 +235,9 @@ Uptime Publisher::on_turn(bool ask, Awaited awaited, Now now) {
   const Row* row = delivery_.row();
   const bool new_epoch = row != nullptr && row->epoch != epoch_told_;
   if (new_epoch) {
+    erase_where(askers_, [this](const auto& each) {
+      return !contains(state_.vote.accepted->replicas(), each.first);
+    });
     epoch_told_ = row->epoch;
     waiting_since_ = now.steady;
     in_force_ = false;
@@ -359,37 +388,42 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
   if (!waiting) waiting_since_ = never;
   if (waiting && (progressed || waiting_since_ == never)) waiting_since_ = now.steady;
 
+  const bool is_for_a_reader = wanted != end_of_time && row.sealed >= wanted;
   // The longer a wait has lasted, the less another question is likely to end it.
   const auto ask_at = [&] {
-    if (wanted != end_of_time && row.sealed >= wanted) return asked_at_ + delivery_.patience() / 3;
+    if (is_for_a_reader)
+      return asked_at_ + delivery_.patience() / (row.sealed > seal_asked_with_ ? 3 : 1);
     if (!waiting) return never;
     const Duration pause =
         std::max(timing::relay_overdue + relay_rest_ + delivery_.patience(),
                  std::min((asked_at_ - waiting_since_) / 4, timing::urgent_heartbeat));
     return std::max(waiting_since_, asked_at_) + pause;
   };
+  const bool wants_any_change = ask || !is_for_a_reader || !state_.rows.in_force(row.epoch);
   ask = ask || now.steady >= ask_at();
   if (ask) {
     asked_at_ = now.steady;
-    if (row.sealed >= wanted && state_.rows.in_force(row.epoch)) asked_for_read_at_ = now.steady;
-    direct_until_ = now.steady + delivery_.patience();
+    seal_asked_with_ = row.sealed;
   }
   const bool untold = row_changes_told_ != delivery_.row_changes();
   const Uptime trade_at = state_.has_many_writers && row.sealed > seal_told_
                               ? told_peers_at_ + timing::trade_rows_every
                               : never;
-  if (ask || now.steady >= std::min(trade_at, Heartbeat::after(told_peers_at_, state_.group).due) ||
-      (untold && (now.steady < direct_until_ || !has_relay()))) {
-    state_.send_to_others(state_.vote.accepted->replicas(), RowUpdate{row, ask});
+  const bool tells_all =
+      ask || now.steady >= std::min(trade_at, Heartbeat::after(told_peers_at_, state_.group).due) ||
+      (untold && !has_relay());
+  if (tells_all) {
+    state_.send_to_others(state_.vote.accepted->replicas(),
+                          RowUpdate{row, ask, ask && !wants_any_change ? wanted : end_of_time});
     row_changes_told_ = delivery_.row_changes();
     told_peers_at_ = now.steady;
     seal_told_ = row.sealed;
-  } else if (!owed_an_answer_.empty() &&
-             (untold || now.steady >= asked_for_read_at_ + delivery_.patience() / 3)) {
-    // Readers make all replicas ask at once, and questions that cross are each other's answers.
-    state_.send_to_others(owed_an_answer_, RowUpdate{row});
   }
-  owed_an_answer_.clear();
+  for (auto& [node, asker] : askers_) {
+    if (!tells_all && !asker.is_owed(row, delivery_.row_changes(), now)) continue;
+    if (!tells_all) state_.send(peer_of(node), RowUpdate{row});
+    asker.on_told(row, delivery_.row_changes());
+  }
   return std::min({ask_at(), Heartbeat::after(told_peers_at_, state_.group).overdue,
                    trade_at > now.steady ? trade_at : never});
 }

@@ -29,7 +29,7 @@ class Publisher {
   void on_open(Peer writer, const Open& open, Now now);
   void on_poll(Peer from, const Poll& poll, Now now);
   void tell_row(Peer writer, StreamId stream, Now now);
-  void on_row_wanted(NodeId from, Now now);
+  void on_row_wanted(NodeId from, const RowUpdate& question, Now now);
 
   // Sends the committed config, unless a later term is under way and will bring another.
   void tell_config(Peer to, Now now);
@@ -43,6 +43,9 @@ class Publisher {
 
   // `ask` calls for a trade of rows at once.
   Uptime on_turn(bool ask, Awaited awaited, Now now);
+
+  // Whether rows reach the peers with no message of their own. The replica must have a config.
+  bool has_relay() const;
 
  private:
   struct Followed {
@@ -80,6 +83,18 @@ class Publisher {
     bool lacks_epoch = false;    // It has had no row of the present one that it could count.
   };
 
+  // A peer that has asked for rows. It is sent them until it has one that is as far as its own.
+  struct Asker {
+    Row own;
+    Instant awaited = end_of_time;  // If it asks for a reader, only rows that seal this are of use.
+    Uptime until = long_ago;
+    std::uint64_t changes_told = 0;
+    Instant seal_told = beginning_of_time;
+
+    bool is_owed(const Row& row, std::uint64_t changes, Now now) const;
+    void on_told(const Row& row, std::uint64_t changes);
+  };
+
   Writer* find(Peer writer);
   Writer* find_or_add(Peer writer, Now now);
   bool is_told_only_own(const Writer* writer, StreamId stream, Now now) const;
@@ -93,7 +108,6 @@ class Publisher {
   bool tell_writers(const Row& row, const Awaited& awaited, Now now);
   bool tell_writer(Writer& writer, const Row& row, const Awaited& awaited, Now now);
   Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
-  bool has_relay() const;
 
   const ReplicaState& state_;
   const Delivery& delivery_;
@@ -114,13 +128,12 @@ class Publisher {
   Duration relay_rest_{};               // As in the last batch.
   std::uint64_t row_changes_told_ = 0;  // To the peers.
   std::uint64_t deliveries_seen_ = 0;
-  Nodes owed_an_answer_;
+  FewByKey<NodeId, Asker, 2> askers_;
   Instant seal_told_ = beginning_of_time;
   Uptime told_peers_at_ = long_ago;
   Uptime asked_at_ = long_ago;
-  Uptime asked_for_read_at_ = long_ago;
-  Uptime direct_until_ = long_ago;  // Until then, each change goes straight to the peers.
-  Uptime waiting_since_ = never;    // For a delivery, or for the epoch to come into force.
+  Instant seal_asked_with_ = beginning_of_time;
+  Uptime waiting_since_ = never;  // For a delivery, or for the epoch to come into force.
 };
 
 }  // namespace freezeframe::protocol

@@ -8,6 +8,7 @@
 #include "base/overloaded.h"
 #include "group/absences.h"
 #include "group/clock_stream.h"
+#include "group/heartbeat.h"
 #include "stream/opening.h"
 
 namespace freezeframe::protocol {
@@ -114,6 +115,7 @@ void Replica::take_leave(Now now, const std::function<void(const CrashNote&)>& b
 
 void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
   if (stopped_) return on_message_while_stopped(from, message);
+  if (!is_one_of<Append, RowUpdate>(message)) calm_until_ = long_ago;
   if (!is_node(from)) on_client_heard(from, now);
   resumption_.on_awake(next_turn_, now.steady);
   // A node can be a writer too: the directory's is.
@@ -207,6 +209,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   // What an old batch says of its writer's hearing is no news of the present.
   const bool deaf = append.deaf && !is_old(append, now);
   const Result<> taken = intake_.offer(std::move(append.batch), append.writer, clock_.vouched(now));
+  if (!taken) calm_until_ = long_ago;
   const bool unfit = too_early || (!taken && taken.error().code == ErrorCode::invalid);
   const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
   silence_.on_batch(stream, unfit ? Silence::Sign::unfit : sign);
@@ -284,7 +287,7 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                  [&](RowUpdate& update) {
                    delivery_.on_row(update.row);
                    peers_.on_clock(from, update.row.clock, now);
-                   if (update.answer_wanted) publisher_.on_row_wanted(from, now);
+                   if (update.answer_wanted) publisher_.on_row_wanted(from, update, now);
                  },
                  [&](Hello& hello) {
                    clock_.on_hello(from, hello);
@@ -324,7 +327,13 @@ void Replica::on_read(Peer from, const Read& read) {
   if (read.clock) clock_.on_client_clock(from, *read.clock);
 }
 
+void Replica::learn(const Config& committed, Now now) {
+  calm_until_ = long_ago;
+  terms_.on_committed(committed, now);
+}
+
 void Replica::on_disconnect(Peer peer) {
+  calm_until_ = long_ago;
   publisher_.forget(peer);
   resumption_.forget(peer);
   clock_.on_disconnect(peer);
@@ -339,6 +348,8 @@ void Replica::advance(Now now) {
   const Uptime awake_until = std::clamp(now.steady, last_turn_, next_turn_ + timing::turn_slack);
   state_.running += awake_until - std::exchange(last_turn_, now.steady);
   state_.round_trip = peers_.round_trip(now);
+  turn_is_calm_ = advance_calmly(now);
+  if (turn_is_calm_) return;
 
   // A synced vote lets the row enter a term, and that row may be the one which commits it.
   terms_.advance(now);
@@ -356,7 +367,22 @@ void Replica::advance(Now now) {
   out_since_ = state_.working() && epoch_in_force() ? never : std::min(out_since_, now.steady);
   press_for_room(now);
   state_.peers_lack_room = peers_.lack_room(now);
-  if (!state_.surveys) return;
+  if (state_.surveys) count_silences(now);
+}
+
+// False if the turn is not calm after all. What it has done by then may be done again.
+bool Replica::advance_calmly(Now now) {
+  if (now.steady >= calm_until_ || !intake_.is_empty() || !state_.split.empty()) return false;
+  clock_.advance(now);
+  delivery_.update_row(clock_.shown(now));
+  if (!delivery_.is_in_step()) return false;
+  state_.surveys = false;
+  advice_ = delivery_.advance();
+  count_silences(clock_.steadied(now));
+  return silence_.witness_needed_in() > 0ns && proposer_.watch_silences(now) > now.steady;
+}
+
+void Replica::count_silences(Now now) {
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
                  now.steady - std::max(peers_.last_heard_a_peer(), now.steady - 1h), now.wall);
 }
@@ -384,33 +410,48 @@ void Replica::plan_survey(Now now) {
 
 Uptime Replica::on_turn(Now now) {
   if (stopped_) return never;
-  const Now vouched = clock_.vouched(now);
-  now = clock_.steadied(now);
-  spans_.on_turn(now);
-  if (const std::optional<NodeId> teller = state_.listing.take_question(state_.running))
-    state_.send(peer_of(*teller), AskListing{});
+  const Now true_now = std::exchange(now, clock_.steadied(now));
   // A side stream that sealed ahead of the clock would be refused.
   const Instant revision =
       std::min(std::exchange(revision_awaited_, end_of_time), state_.store.revision_wanted());
   const bool is_due = revision < end_of_time && revision <= std::max(now.wall, frontier());
   state_.revision_awaited = is_due ? std::optional(revision) : std::nullopt;
   const Publisher::Awaited awaited = std::exchange(awaited_, {});
-  if (state_.surveys) silence_.on_awaited(awaited.held, now.wall);
+  if (state_.surveys || turn_is_calm_) silence_.on_awaited(awaited.held, now.wall);
+  const Uptime to_publish = publisher_.on_turn(advice_.ask, awaited, now);
+  if (!turn_is_calm_) policies_due_ = run_policies(awaited.held, true_now);
+  const Duration witness_in = silence_.witness_needed_in();
+  const Uptime next = std::min({to_publish, policies_due_, proposer_.watch_silences(now),
+                                witness_in > 0ns ? now.steady + witness_in : never});
+  next_turn_ = std::max(next, now.steady);
+  return next;
+}
+
+Uptime Replica::run_policies(Instant awaited, Now now) {
+  const Now vouched = clock_.vouched(now);
+  now = clock_.steadied(now);
+  spans_.on_turn(now);
+  if (const std::optional<NodeId> teller = state_.listing.take_question(state_.running))
+    state_.send(peer_of(*teller), AskListing{});
   const Term promised = state_.vote.promised;
-  const Uptime next = std::min({
-      publisher_.on_turn(advice_.ask, awaited, now),
+  const Uptime due = std::min({
       intake_.on_turn(vouched),
       fetcher_.on_turn(delivery_.patience(), now),
-      raise_clock_stream(state_, peers_, awaited.held, has_heard_writers(now), vouched),
+      raise_clock_stream(state_, peers_, awaited, has_heard_writers(now), vouched),
       terms_.on_turn(now),
       canvass_.on_turn(now),
-      peers_.on_turn(silence_.witness_needed_in(), now),
+      peers_.on_turn(silence_.witness_needed_in() > 0ns ? 1h : 0ns, now),
       now.steady + advice_.review_in,
       state_.surveys ? never : survey_at_,
   });
   if (state_.vote.promised != promised) vouching_.on_wedge({state_.vote.promised, peers_.names()});
-  next_turn_ = std::max(next, now.steady);
-  return next;
+  const bool is_calm = out_since_ == never && state_.verified && state_.working() &&
+                       !state_.offered && state_.committed_term() == state_.vote.promised &&
+                       !state_.has_many_writers && publisher_.has_relay() &&
+                       silence_.witness_needed_in() > 0ns &&
+                       state_.store.room() == Store::Room::plenty;
+  calm_until_ = is_calm ? std::min(due, Heartbeat::after(now.steady, state_.group).due) : long_ago;
+  return due;
 }
 
 // E2. The next term may be cut at batches that do not fit here, so an Amend counts by itself.

@@ -20,6 +20,10 @@ namespace freezeframe::protocol {
 
 // A turn has two halves: `advance` draws the conclusions from the messages and syncs so far, and
 // `on_turn` acts on them. Between the two, services answer reads and say what they still wait for.
+//
+// Nearly every turn is **calm**: it follows only batches, rows and reads, and no policy is due.
+// Such a turn moves the row and the frontier, and leaves the rest alone, since each part that it
+// touched would have to be fetched from memory.
 class Replica final : public Standing {
  public:
   // `seed` must differ at each start: the incarnation comes from it. `site` and `cluster`, which
@@ -72,7 +76,7 @@ class Replica final : public Standing {
   void greet_peers(bool answer_wanted) const { peers_.greet_all(answer_wanted); }
 
   // As if a peer had sent a Committed.
-  void learn(const Config& committed, Now now) { terms_.on_committed(committed, now); }
+  void learn(const Config& committed, Now now);
 
   // It has been replaced, and its data may go. `committed` says by whom.
   bool retired() const { return state_.has_left && spans_.has_handed_over(); }
@@ -124,6 +128,9 @@ class Replica final : public Standing {
   void on_append(Peer from, Append& append, Now now);
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
   bool has_kept(const Pledges& pledges) const;
+  bool advance_calmly(Now now);
+  void count_silences(Now now);
+  Uptime run_policies(Instant awaited, Now now);
   void note_least_grace();
   void plan_survey(Now now);
   void press_for_room(Now now);
@@ -159,6 +166,9 @@ class Replica final : public Standing {
   Term graces_of_;
   Duration least_grace_ = Duration::max();  // Of the writers that hold the frontier.
   Uptime survey_at_ = long_ago;
+  Uptime calm_until_ = long_ago;    // Unless something else happens.
+  Uptime policies_due_ = long_ago;  // As of their last run.
+  bool turn_is_calm_ = false;
   Uptime last_turn_;
   Uptime next_turn_;
 };

@@ -161,6 +161,12 @@ Duration Silence::of(StreamId stream) const {
   return std::max(std::min(silence, open->grace * 7 / 8), silence - extension);
 }
 
+Duration Silence::rest_left(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end() || found->second.deaf_for) return {};
+  return std::max(found->second.rest - found->second.spell.in_touch, 0ns);
+}
+
 Duration Silence::unheard_for(StreamId stream) const {
   const auto found = streams_.find(stream);
   if (found == streams_.end()) return {};

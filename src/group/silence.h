@@ -66,6 +66,7 @@ class Silence {
   void on_hello(const Hello& hello);
 
   Duration of(StreamId stream) const;
+  Duration rest_left(StreamId stream) const;  // Before that starts to grow.
 
   // Includes time in which this replica was out of touch. It backs up a proposer that was not.
   Duration unheard_for(StreamId stream) const;

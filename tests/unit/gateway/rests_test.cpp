@@ -86,6 +86,33 @@ TEST_P(Rests, WithNoneEachPictureCostsOneBatchAndNoTradeOfRows) {
   EXPECT_LE(worst_lag(), 2 * slow_hop + 1ms);
 }
 
+TEST_P(Rests, ACrowdCostsOneRowFromEachPeerForEachSealHoweverManyWrite) {
+  const SensorId other = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  Station& second = rig.add_gateway({other}, {.slot = "south"});
+  second.seat.hop = 200us;
+  const std::uint64_t first_seq = 1'000'000;
+  const auto read_as_a_crowd = [&](int milliseconds) {
+    rig.run_rounds(milliseconds, [&](std::uint64_t) {
+      const std::uint64_t seq = first_seq + reads / 3;
+      for (Station* gateway : gateways) gateway->send({sensor, seq, rig.now()});
+      second.send({other, seq, rig.now()});
+      for (std::uint32_t node = 0; node < 3; ++node) {
+        const Instant at = rig.now() + 3ms + node * 300us;
+        const Read read{
+            .id = ReadId(++reads), .query = PictureQuery{at}, .wait = 1s, .alone = true};
+        rig.carry(reader.seat.peer, peer_of(NodeId{node}), {GroupId{}, ReadMessage(read)});
+        instants[read.id] = at;
+      }
+    });
+  };
+  read_as_a_crowd(300);
+  rows_from_peers = 0;
+  instants.clear();
+  read_as_a_crowd(900);
+  EXPECT_LE(rows_from_peers, 2 * (300 + 11));
+  EXPECT_LE(worst_lag(), 4ms);
+}
+
 TEST_P(Rests, TheyEndSoonAfterThePicturesAndAreNotTakenForADeath) {
   run(50, false);
   EXPECT_GT(run(400, false), 100);

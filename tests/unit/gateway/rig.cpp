@@ -238,8 +238,27 @@ Token Rig::token(const Reading& reading) const {
                           catalog_.find("live")->find(reading.sensor)->group);
 }
 
+// A writer has its ack before the replicas have each other's rows, so a look-up asks for those.
+static void trade_rows(Rig& rig, const protocol::Replica& replica) {
+  if (replica.row() == nullptr) return;
+  const Row row = *replica.row();
+  const auto is_delivered = [&] {
+    return std::ranges::all_of(row.entries, [&](const Row::Entry& entry) {
+      return replica.delivered(entry.stream) >= entry.held;
+    });
+  };
+  if (is_delivered()) return;
+  for (const NodeId peer : row.epoch.view.members) {
+    if (peer == row.from) continue;
+    rig.carry(peer_of(row.from), peer_of(peer), {replica.state().group, RowUpdate{row, true}});
+  }
+  rig.run_until(is_delivered, 1ms);
+}
+
 std::optional<Verdict> Rig::verdict_in_group(const Key& key, std::uint32_t group) {
-  History& history = *static_cast<Node&>(*node(3 * group).machine).find(GroupId{group})->history();
+  HostedGroup& hosted = *static_cast<Node&>(*node(3 * group).machine).find(GroupId{group});
+  trade_rows(*this, *hosted.replica());
+  History& history = *hosted.history();
   std::optional<Result<FoundKeys>> found;
   history.find_keys({key}, beginning_of_time, [&](Result<FoundKeys> given) { found = given; });
   node(3 * group).due = long_ago;
