@@ -94,15 +94,15 @@ void GroupWriter::keep(std::uint32_t index, const Offer& offer, std::uint32_t fl
 
 void GroupWriter::take_with_care(std::uint32_t index, const Offer& given, std::uint32_t flags,
                                  Instant base) {
-  Offer offer = given;
-  offer.flags = flags;
   base = nearest_stampable(base);
   // Most such have only been overtaken, and there is nothing to judge of their arrival.
   if (flowing_ && !context_.leap_midnight && (flags & own_flags) == 0 &&
-      base <= context_.clock - offer.waited &&
-      live_.reorder(index, offer, base, context_.arrival())) {
+      base <= context_.clock - given.waited &&
+      live_.reorder(index, given, flags, base, context_.arrival())) {
     return cut_if_full();
   }
+  Offer offer = given;
+  offer.flags = flags;
   // A free-running clock knows nothing of a leap second, and counts straight through it.
   if (context_.leap_midnight && (flags & flag::corrected) != 0 && base <= group_.drafts.seal()) {
     offer.flags |= flag::leap_second;
@@ -163,7 +163,7 @@ void GroupWriter::take_observed(std::uint32_t index, const Offer& offer, Instant
 
 void GroupWriter::let_in(std::uint32_t index, const Offer& offer, Instant base,
                          const Arrival& arrival) {
-  if (!live_.reorder(index, offer, base, arrival) &&
+  if (!live_.reorder(index, offer, offer.flags, base, arrival) &&
       !door_.turn_away(index, offer, base, arrival)) {
     live_.admit(index, offer, base, arrival);
   }
@@ -381,7 +381,8 @@ void GroupWriter::start_or_end_streams() {
   const bool wanted = wants_stream();
   if (!wanted) group_.side.finish();
   if (!wanted) leave_stream_to_the_other();
-  if (wanted && context_.policy.has_side_streams) group_.side.start(stream().replicas());
+  if (wanted && context_.policy.has_side_streams && !group_.side.is_open())
+    group_.side.start(stream().replicas());
   // A stream keeps its sensors, so an idle script lets go of them by way of a new one.
   const bool rests = is_idle() && is_quiet() && group_.sensors.any_present();
   group_.claims.set_resting(rests);

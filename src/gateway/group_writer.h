@@ -152,7 +152,7 @@ class GroupWriter final : public Writer {
   void take_judging(std::uint32_t index, Offer offer, Instant base, const Arrival& arrival);
   void take_observed(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
   void let_in(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
-  void cut_if_full() {
+  [[gnu::always_inline]] void cut_if_full() {
     if (group_.drafts.open().full()) [[unlikely]]
       cut();
   }

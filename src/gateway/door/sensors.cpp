@@ -99,7 +99,7 @@ std::vector<Stay> Sensors::stays(std::uint32_t index) const {
 
 bool Sensors::fits(std::uint32_t index, const Key& key, Instant seal) const {
   const Window& window = hot_[index].window;
-  const bool behind = window.is_saving() && window.has_passed(key);
+  const bool behind = window.is_saving() && !window.is_automatic() && window.has_passed(key);
   return (!behind && stampers_[index].is_ahead(key)) || stampers_[index].is_in_gap(key, seal);
 }
 
@@ -133,16 +133,18 @@ void Sensors::set_writable(bool writable) {
   for (std::uint32_t index = 0; index < size(); ++index) close_window(index);
 }
 
-void Sensors::open_window(std::uint32_t index, Instant seal) {
+void Sensors::open_window(std::uint32_t index, Instant seal, Instant waited_out) {
   const SensorState& state = states_[index];
   // A window knows nothing of where the sensor came from, of a clock that may yet jump, or of a gap
   // that keeps the sensor from reporting.
   if (!is_ready(index) || state.doubted || state.arrived_after > seal || !clocks_[index].steady() ||
-      (state.rising && stamper(index).has_gaps())) {
+      (state.rising && stamper(index).has_gaps_past(std::max(seal, waited_out)))) {
     return;
   }
   hot_[index].window.open(stamper(index));
-  hot_[index].reports = state.rising;
+  // A device's frame that is numbered by its time is not evenly spaced.
+  hot_[index].reports =
+      state.rising && !(context_.setup.options.session_of && hot_[index].window.is_automatic());
 }
 
 // ---- The usual record ----

@@ -134,7 +134,7 @@ class Sensors {
   }
 
   void close_window(std::uint32_t index) { hot_[index].window.close(stampers_[index]); }
-  void open_window(std::uint32_t index, Instant seal);
+  void open_window(std::uint32_t index, Instant seal, Instant waited_out = beginning_of_time);
   void set_apart(std::uint32_t index) {
     hot_[index].apart = true;
     hot_[index].trusted = false;

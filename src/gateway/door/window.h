@@ -1,4 +1,5 @@
-// A sensor's count while it is plain: one session, in order, with no lifts. It stands in front of
+// A sensor's count while it is plain: one session, in order, with no lifts. Automatic keys may rise
+// by any step. It stands in front of
 // the sensor's `Stamper`, which knows every rule but is spread over the heap, and gives the same
 // verdicts. The stamper catches up when the window is closed.
 #pragma once
@@ -11,7 +12,7 @@ namespace freezeframe::gateway {
 
 class Window {
  public:
-  // It goes on from the greatest key that has a verdict, if that is of a count.
+  // It goes on from the greatest key that has a verdict.
   void open(const Stamper& stamper) {
     const std::optional<Stamper::Tip> tip = stamper.tip();
     if (!tip) return;
@@ -62,8 +63,10 @@ class Window {
     return is_saving() && key.session == session_ && key.seq > seq_;
   }
   bool is_next(const Key& key) const {
-    return key.seq == seq_ + 1 && key.seq != 0 && key.session == session_;
+    return key.session == session_ && key.seq > seq_ && (key.seq == seq_ + 1 || is_automatic());
   }
+  bool skips_to(const Key& key) const { return is_before(key) && !is_next(key); }
+  bool is_automatic() const { return freezeframe::is_automatic({{}, session_, seq_}); }
 
   // While records wait that have overtaken the next, `save` takes none.
   void set_paused(bool paused) { mode_ = paused ? Mode::paused : Mode::saving; }

@@ -13,6 +13,10 @@ constexpr std::uint32_t not_plain = flag::untimed | flag::leap_second | flag::li
 // For fewer records, it does not pay to open their sensor's window.
 constexpr std::size_t plain_line_min = 3;
 
+bool is_plain(const Held& held) {
+  return (held.flags & not_plain) == 0 && held.causes.empty() && held.search == Search::none;
+}
+
 }  // namespace
 
 // ---- Ways in ----
@@ -51,11 +55,11 @@ bool LiveLane::save_if_plain(std::uint32_t index, const RunTable::Stretch& stret
   return true;
 }
 
-bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
+bool LiveLane::reorder(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base,
                        const Arrival& arrival) {
   Window& window = group_.sensors.hot(index).window;
   if (!window.is_before(offer.key) || !offer.causes.empty() || base <= group_.drafts.seal() ||
-      (offer.flags & (flag::untimed | flag::leap_second)) != 0 || is_future(offer.flags, base)) {
+      (flags & (flag::untimed | flag::leap_second)) != 0 || is_future(flags, base)) {
     return false;
   }
   ++context_.fetches;
@@ -63,26 +67,25 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, Instant base,
   if (window.is_next(offer.key)) {
     line = group_.waiting.line_of(index);
     window.set_paused(false);
-    if (line == nullptr || !save_if_plain(group_, index, offer, offer.flags, base)) {
+    if (line == nullptr || !save_if_plain(group_, index, offer, flags, base)) {
       window.set_paused(line != nullptr);
       return false;
     }
     group_.drafts.open().include(arrival);
-    for (; !line->empty() && !group_.drafts.open().full(); group_.waiting.pop_front(*line)) {
-      const Held& held = line->front();
-      if (!save_if_plain(group_, index, held.offer(), held.flags, held.base)) break;
-      group_.drafts.open().include(held.arrival);
-    }
     line->wait = Wait::nothing;
-    if (line->empty()) group_.waiting.vacate(*line);
+    save_plain_front(*line);
   } else {
-    line = &group_.waiting.insert(index, Held(offer, base, arrival));
+    line = &group_.waiting.insert(index, offer, flags, base, arrival);
   }
   window.set_paused(!line->empty());
-  if (line->wait == Wait::nothing && !line->empty() && window.is_before(line->front().key) &&
-      !window.is_next(line->front().key) && !context_.input_ended) {
+  if (line->wait != Wait::nothing) return true;
+  if (!line->empty() && window.skips_to(line->first_key()) && is_plain(line->front()) &&
+      !context_.input_ended) {
     set_wait(*line, Wait::gap);
+  } else if (!line->empty()) {
+    release(*line);
   }
+  if (line->empty()) group_.waiting.vacate(*line);
   return true;
 }
 
@@ -101,10 +104,11 @@ void LiveLane::admit(std::uint32_t index, const Offer& offer, Instant base,
     line = &group_.waiting.push(index, Held(offer, base, arrival));
     if (first && line->front().key == offer.key) set_wait(*line, wait);
     if (line->wait == Wait::gap) set_wait(*line, Wait::gap);
+    fit_window(*line);
   } else if (line != nullptr) {
     release(*line);
-  } else if (!is_automatic(offer.key)) {
-    group_.sensors.open_window(index, group_.drafts.seal());
+  } else if (!is_automatic(offer.key) || !is_untimed(offer.flags)) {
+    open_window(index);
   }
 }
 
@@ -124,7 +128,8 @@ bool LiveLane::release(bool cause_news) {
 void LiveLane::release(Waiting::Line& line) {
   const std::uint32_t index = line.index;
   line.wait = Wait::nothing;
-  while (!line.empty() && !group_.drafts.open().full()) {
+  for (save_plain_front(line); !line.empty() && !group_.drafts.open().full();
+       save_plain_front(line)) {
     Held& held = line.front();
     Offer offer = held.offer();
     held.base = group_.sensors.base_again(index, offer, held.base);
@@ -141,28 +146,50 @@ void LiveLane::release(Waiting::Line& line) {
     if (!gone) {
       const Wait wait =
           ready ? judge(index, offer, held.base, held.arrival, held.search) : Wait::sensor;
-      if (wait != Wait::nothing) return set_wait(line, wait);
+      set_wait(line, wait);
+      if (wait != Wait::nothing) break;
     }
     group_.waiting.pop_front(line);
-    if (line.records().size() >= plain_line_min && line.front().causes.empty()) release_plain(line);
-    if (line.empty()) group_.sensors.open_window(index, group_.drafts.seal());
+    if (line.size() >= plain_line_min && is_plain(line.front())) open_window(index);
+  }
+  fit_window(line);
+}
+
+// Most of a line has waited only for the record before it. This leaves the window unpaused.
+void LiveLane::save_plain_front(Waiting::Line& line) {
+  Sensors& sensors = group_.sensors;
+  Window& window = sensors.hot(line.index).window;
+  if (!window.is_saving()) return;
+  window.set_paused(false);
+  Draft& draft = group_.drafts.open();
+  for (;
+       !line.empty() && window.is_next(line.first_key()) && is_plain(line.front()) && !draft.full();
+       group_.waiting.pop_front(line)) {
+    const Held& held = line.front();
+    Offer offer = held.offer();
+    const Instant base = sensors.base_again(line.index, offer, held.base);
+    if (!save_if_plain(group_, line.index, offer, offer.flags, base)) break;
+    draft.include(held.arrival);
   }
 }
 
-// Most of a line has waited only for the record before it.
-void LiveLane::release_plain(Waiting::Line& line) {
-  Sensors& sensors = group_.sensors;
-  if (is_automatic(line.front().key) || (line.front().flags & not_plain) != 0) return;
-  sensors.open_window(line.index, group_.drafts.seal());
-  for (; !line.empty() && !group_.drafts.open().full(); group_.waiting.pop_front(line)) {
-    const Held& held = line.front();
-    Offer offer = held.offer();
-    if ((held.flags & not_plain) != 0 || held.search != Search::none) break;
-    const Instant base = sensors.base_again(line.index, offer, held.base);
-    if (!save_if_plain(group_, line.index, offer, offer.flags, base)) break;
-    group_.drafts.open().include(held.arrival);
+// A gap that has been waited out no longer keeps a sensor from reporting.
+void LiveLane::open_window(std::uint32_t index) {
+  if (group_.sensors.hot(index).window.is_saving()) return;
+  group_.sensors.open_window(index, group_.drafts.seal(),
+                             group_.backlog.drained() - group_.stream.lateness());
+}
+
+// Beside a line the window stays open, and paused, only while that waits for the very next key. On
+// a path that reorders deeply the line is never empty.
+void LiveLane::fit_window(const Waiting::Line& line) {
+  if (line.empty() || line.wait == Wait::gap) open_window(line.index);
+  Window& window = group_.sensors.hot(line.index).window;
+  if (!line.empty() && !(line.wait == Wait::gap && window.skips_to(line.first_key()))) {
+    group_.sensors.close_window(line.index);
+  } else if (window.is_saving()) {
+    window.set_paused(!line.empty());
   }
-  sensors.close_window(line.index);
 }
 
 void LiveLane::set_wait(Waiting::Line& line, Wait wait) const {

@@ -39,7 +39,8 @@ class LiveLane {
   std::vector<std::uint32_t> save_plain_runs(const RunTable& records, const Arrival& arrival);
 
   // The same for a record that would be usual, had it not overtaken others or been overtaken.
-  bool reorder(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
+  bool reorder(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base,
+               const Arrival& arrival);
 
   // Any record that the door has let in.
   void admit(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
@@ -61,7 +62,9 @@ class LiveLane {
   }
   bool save_if_plain(std::uint32_t index, const RunTable::Stretch& stretch);
   void release(Waiting::Line& line);
-  void release_plain(Waiting::Line& line);
+  void save_plain_front(Waiting::Line& line);
+  void open_window(std::uint32_t index);
+  void fit_window(const Waiting::Line& line);
   void set_wait(Waiting::Line& line, Wait wait) const;
   Wait judge(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival,
              Held::Search search);

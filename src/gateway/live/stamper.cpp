@@ -153,7 +153,7 @@ void Stamper::forget_through(Instant seal) {
 
 std::optional<Stamper::Tip> Stamper::tip() const {
   const std::optional<Key> greatest = seen_.greatest({});
-  if (!greatest || is_automatic(*greatest)) return std::nullopt;
+  if (!greatest) return std::nullopt;
   const bool saved = any_saved_ && *greatest == latest({});
   return Tip{*greatest, saved ? std::optional(stamp_) : std::nullopt};
 }

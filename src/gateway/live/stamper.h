@@ -1,6 +1,7 @@
 // The hybrid logical clock of one sensor: it keeps stamps in the order of sequence numbers.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -47,9 +48,10 @@ class Stamper {
   Instant reported() const { return gaps_.empty() ? base_ : gaps_.front().base_below; }
 
   Instant latest_stamp() const { return stamp_.instant; }
-  bool has_gaps() const { return !gaps_.empty(); }
+  bool has_gaps_past(Instant instant) const {
+    return std::ranges::any_of(gaps_, [&](const Gap& gap) { return gap.above.instant > instant; });
+  }
 
-  // Nothing if it is an automatic key, since those have no next.
   std::optional<Tip> tip() const;
 
   // Every key after the tip, up to this one, was saved unlifted; or every one was rejected.

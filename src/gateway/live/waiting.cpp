@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/flattened.h"
+
 namespace freezeframe::gateway {
 namespace {
 
@@ -14,7 +16,20 @@ constexpr Duration correction_error = 1ms;
 // An empty line keeps room for this many.
 constexpr std::size_t room_kept = 64;
 
+// A line is moved up once this many have left its front, so that it keeps to a few cache lines.
+constexpr std::size_t left_few = 4;
+
+// So many records' memory is kept for the next, unless they were large.
+constexpr std::size_t spares_max = 2048;
+constexpr std::size_t spare_bytes_max = 1024;
+
 }  // namespace
+
+Waiting::~Waiting() {
+  for (Line& line : lines()) {
+    while (!line.empty()) pop_front(line);
+  }
+}
 
 // The other of a pair lets go of what the frontier has passed, so there an untimed record holds it.
 Instant Waiting::own_hold(const Held& held) const {
@@ -26,21 +41,20 @@ Instant Waiting::own_hold(const Held& held) const {
 // A line is nearly always in order of its keys, and after a stall it is long.
 bool Waiting::Line::has(const Key& key) const {
   if (empty() || key > greatest_) return false;
-  const std::span<const Held> all = records();
+  const std::span<const Entry> all = entries();
   std::size_t first = 0;
   for (std::size_t stride = std::bit_floor(all.size()); stride > 0; stride /= 2) {
     if (first + stride < all.size() && all[first + stride].key <= key) first += stride;
   }
   if (in_order_) return all[first].key == key;
-  const auto is_it = [&](const Held& held) { return held.key == key; };
+  const auto is_it = [&](const Entry& entry) { return entry.key == key; };
   return std::ranges::any_of(all.subspan(first), is_it) ||
          std::ranges::any_of(all.first(first), is_it);
 }
 
-std::span<Held> Waiting::Line::perhaps_unspooled() {
-  const std::span<Held> all = records();
-  while (spooled_ < all.size() && all[spooled_].arrival.unspooled == never) ++spooled_;
-  return all.subspan(spooled_);
+Waiting::HeldRange Waiting::Line::perhaps_unspooled() {
+  while (spooled_ < size() && entries()[spooled_].held->arrival.unspooled == never) ++spooled_;
+  return records_from(spooled_);
 }
 
 Waiting::Line& Waiting::line_for(std::uint32_t index) {
@@ -58,65 +72,97 @@ Waiting::Line& Waiting::line_for(std::uint32_t index) {
 }
 
 // A record that was overtaken must not wait behind one of higher number, whose cause it may be.
-Waiting::Line& Waiting::insert(std::uint32_t index, Held&& held) {
-  Line& line = line_for(index);
-  std::vector<Held>& all = line.held_;
-  const auto passes = [&](const Held& other) {
-    return other.key.session == held.key.session && other.key.seq > held.key.seq;
+inline std::size_t Waiting::Line::place_for(const Key& key) {
+  if (empty() || key >= greatest_) return entries_.size();
+  const auto passes = [&](const Entry& other) {
+    return other.key.session == key.session && other.key.seq > key.seq;
   };
-  line.greatest_ = line.empty() ? held.key : std::max(line.greatest_, held.key);
-  std::size_t place = all.size();
-  if (!line.empty() && passes(line.front())) {
+  if (passes(entries_[first_])) {
     // Room is made at the front as it is at the back, for a count that runs down.
-    if (line.first_ == 0 && all.size() > room_kept) {
-      line.first_ = all.size() / 2;
-      all.insert(all.begin(), line.first_, held);
+    if (first_ == 0 && entries_.size() > room_kept) {
+      first_ = entries_.size() / 2;
+      entries_.insert(entries_.begin(), first_, {});
     }
-    place = line.first_;
+    return first_;
   }
   // Records of other sessions may have come between.
-  for (std::size_t at = place;
-       held.key < line.greatest_ && at > line.first_ && all.size() - at < overtakes_max; --at) {
-    if (all[at - 1].key.session != held.key.session) continue;
-    if (!passes(all[at - 1])) break;
+  std::size_t place = entries_.size();
+  const std::size_t least = place - std::min(size(), overtakes_max);
+  for (std::size_t at = place; at > least; --at) {
+    if (entries_[at - 1].key.session != key.session) continue;
+    if (!passes(entries_[at - 1])) break;
     place = at - 1;
   }
-  line.in_order_ = (line.empty() || line.in_order_) &&
-                   (place == line.first_ || all[place - 1].key <= held.key) &&
-                   (place == all.size() || held.key <= all[place].key);
-  held.hold = std::min(own_hold(held), place < all.size() ? all[place].hold : end_of_time);
-  for (std::size_t at = place; at > line.first_ && all[at - 1].hold > held.hold; --at) {
-    all[at - 1].hold = held.hold;
-  }
-  held.oldest = std::min(held.arrival.earliest, place < all.size() ? all[place].oldest : never);
-  for (std::size_t at = place; at > line.first_ && all[at - 1].oldest > held.oldest; --at) {
-    all[at - 1].oldest = held.oldest;
-  }
+  return place;
+}
+
+inline std::unique_ptr<Held> Waiting::new_held() {
+  if (spare_.empty()) return std::make_unique<Held>();
+  std::unique_ptr<Held> held = std::move(spare_.back());
+  spare_.pop_back();
+  return held;
+}
+
+Waiting::Line& Waiting::push(std::uint32_t index, Held held) {
+  sensors_.close_window(index);
+  std::unique_ptr<Held> kept = new_held();
+  *kept = std::move(held);
+  return insert(index, std::move(kept));
+}
+
+FLATTENED Waiting::Line& Waiting::insert(std::uint32_t index, const Offer& offer,
+                                         std::uint32_t flags, Instant base,
+                                         const Arrival& arrival) {
+  std::unique_ptr<Held> held = new_held();
+  held->assign(offer, flags, base, arrival);
+  return insert(index, std::move(held));
+}
+
+Waiting::Line& Waiting::insert(std::uint32_t index, std::unique_ptr<Held> held) {
+  Line& line = line_for(index);
+  const Key key = held->key;
+  const std::size_t place = line.place_for(key);
+  std::vector<Entry>& all = line.entries_;
+  const bool is_first = place == line.first_;
+  const bool is_last = place == all.size();
+  line.greatest_ = line.empty() ? key : std::max(line.greatest_, key);
+  line.in_order_ = (line.empty() || line.in_order_) && (is_first || all[place - 1].key <= key) &&
+                   (is_last || key <= all[place].key);
+  const Instant hold = std::min(own_hold(*held), is_last ? end_of_time : all[place].hold);
+  const Uptime oldest = std::min(held->arrival.earliest, is_last ? never : all[place].oldest);
+  for (std::size_t at = place; at > line.first_ && all[at - 1].hold > hold; --at)
+    all[at - 1].hold = hold;
+  for (std::size_t at = place; at > line.first_ && all[at - 1].oldest > oldest; --at)
+    all[at - 1].oldest = oldest;
   line.spooled_ = std::min(line.spooled_, place - line.first_);
-  line.bytes_ += held.bytes();
-  bytes_ += held.bytes();
-  if (place == line.first_) line.wait = Wait::nothing;
-  if (place == line.first_ && place > 0) {
-    all[--line.first_] = std::move(held);
+  line.bytes_ += held->bytes();
+  bytes_ += held->bytes();
+  line.hold_ = std::min(line.hold_, hold);
+  if (is_first) line.wait = Wait::nothing;
+  const Entry entry{key, hold, oldest, held.release()};
+  if (is_first && place > 0) {
+    all[--line.first_] = entry;
   } else {
-    all.insert(all.begin() + static_cast<std::ptrdiff_t>(place), std::move(held));
+    all.insert(all.begin() + static_cast<std::ptrdiff_t>(place), entry);
   }
-  line.hold_ = line.front().hold;
   return line;
 }
 
 void Waiting::pop_front(Line& line) {
+  std::unique_ptr<Held> held(&line.front());
+  const std::size_t bytes = held->bytes();
+  if (spare_.size() < spares_max && bytes <= spare_bytes_max) spare_.push_back(std::move(held));
   if (line.spooled_ > 0) --line.spooled_;
-  line.bytes_ -= line.front().bytes();
-  bytes_ -= line.front().bytes();
+  line.bytes_ -= bytes;
+  bytes_ -= bytes;
   line.wait = Wait::nothing;
-  std::vector<Held>& all = line.held_;
-  if (++line.first_ == all.size() || (line.first_ > room_kept && 2 * line.first_ > all.size())) {
+  std::vector<Entry>& all = line.entries_;
+  if (++line.first_ == all.size() || (line.first_ > left_few && 2 * line.first_ > all.size())) {
     all.erase(all.begin(), all.begin() + static_cast<std::ptrdiff_t>(line.first_));
     line.first_ = 0;
-    if (all.capacity() > 4 * all.size() + room_kept) all.shrink_to_fit();
+    if (all.capacity() > 4 * (all.size() + room_kept)) all.shrink_to_fit();
   }
-  line.hold_ = line.empty() ? end_of_time : line.front().hold;
+  line.hold_ = line.empty() ? end_of_time : all[line.first_].hold;
 }
 
 void Waiting::erase_if(Line& line, const std::function<bool(Held&)>& erase) {
@@ -193,7 +239,7 @@ const Held* Waiting::oldest_effect() const {
 Uptime Waiting::oldest() const {
   Uptime oldest = never;
   for (const Line& line : lines()) {
-    if (!line.empty()) oldest = std::min(oldest, line.front().oldest);
+    if (!line.empty()) oldest = std::min(oldest, line.entries().front().oldest);
   }
   return oldest;
 }

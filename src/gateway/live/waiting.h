@@ -1,6 +1,8 @@
 // The records that are let in but not yet stamped, in a line for each sensor.
 #pragma once
 
+#include <ranges>
+
 #include "gateway/door/sensors.h"
 #include "gateway/outbox/outbox.h"
 
@@ -21,6 +23,18 @@ constexpr HoldReason reason_for(Wait wait) {
 }
 
 class Waiting {
+  // A record stays where it was first put. Only these move, when one overtakes others.
+  struct Entry {
+    Key key;
+    Instant hold;   // The seal must stay below this, for it and those behind it.
+    Uptime oldest;  // The earliest arrival among those.
+    Held* held = nullptr;
+
+    Held& record() const { return *held; }
+  };
+
+  using HeldRange = decltype(std::span<const Entry>() | std::views::transform(&Entry::record));
+
  public:
   // In order of arrival or, within a session, of number.
   class Line {
@@ -29,37 +43,47 @@ class Waiting {
     Wait wait = Wait::nothing;
     Instant gap_until;  // With `Wait::gap`: it ends once the sources are read through this.
 
-    bool empty() const { return first_ == held_.size(); }
-    std::span<Held> records() { return std::span(held_).subspan(first_); }
-    std::span<const Held> records() const { return std::span(held_).subspan(first_); }
-    Held& front() { return held_[first_]; }
-    const Held& front() const { return held_[first_]; }
+    bool empty() const { return first_ == entries_.size(); }
+    std::size_t size() const { return entries_.size() - first_; }
+    HeldRange records() const { return records_from(0); }
+    Held& front() const { return *entries_[first_].held; }
+    const Key& first_key() const { return entries_[first_].key; }
     bool has(const Key& key) const;
 
     // Without the first ones, which are known to be in the spool.
-    std::span<Held> perhaps_unspooled();
+    HeldRange perhaps_unspooled();
     std::size_t bytes() const { return bytes_; }
 
    private:
     friend Waiting;
+
+    std::span<const Entry> entries() const { return std::span(entries_).subspan(first_); }
+    HeldRange records_from(std::size_t nth) const {
+      return entries().subspan(nth) | std::views::transform(&Entry::record);
+    }
+    std::size_t place_for(const Key& key);
+
     Instant hold_ = end_of_time;
-    Key greatest_;          // Since it was last empty.
-    bool in_order_ = true;  // Of their keys, since then.
-    std::size_t bytes_ = 0;
+    std::vector<Entry> entries_;
     std::size_t first_ = 0;
+    std::size_t bytes_ = 0;
+    Key greatest_;             // Since it was last empty.
     std::size_t spooled_ = 0;  // How many from `first_` on.
-    std::vector<Held> held_;
+    bool in_order_ = true;     // Of their keys, since it was last empty.
   };
 
   Waiting(Context& context, Sensors& sensors, const Outbox& drafts)
       : context_(context), sensors_(sensors), drafts_(drafts) {}
+  Waiting(const Waiting&) = delete;
+  Waiting& operator=(const Waiting&) = delete;
+  ~Waiting();
 
   // A line's `wait` is `nothing` whenever it has a new first record.
-  Line& push(std::uint32_t index, Held held) {
-    sensors_.close_window(index);
-    return insert(index, std::move(held));
-  }
-  Line& insert(std::uint32_t index, Held&& held);  // This leaves the window to the caller.
+  Line& push(std::uint32_t index, Held held);
+
+  // This leaves the window to the caller. `flags` replaces the offer's own.
+  Line& insert(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base,
+               const Arrival& arrival);
   void pop_front(Line& line);
   void erase_if(Line& line, const std::function<bool(Held&)>& erase);
   std::vector<Held> take(std::uint32_t index);
@@ -75,12 +99,13 @@ class Waiting {
     return line_of(index) != nullptr && line_of(index)->has(key);
   }
 
-  // Fetches the sensor's line, and its first record. Whether it has one cannot be foreseen, so in
+  // Fetches both ends of the sensor's line. Whether it has one cannot be foreseen, so in
   // place of a branch this may fetch another's.
   [[gnu::always_inline]] void prefetch(std::uint32_t index) const {
     if (count_ < lines_few || index >= places_.size()) return;
     const Line& line = lines_[std::max(places_[index], 1U) - 1];
-    prefetch(line.held_.data() + line.first_);
+    __builtin_prefetch(line.entries_.data() + line.first_, 1);
+    __builtin_prefetch(line.entries_.data() + line.entries_.size(), 1);
   }
 
   // Until `tidy`, some may be empty.
@@ -120,14 +145,10 @@ class Waiting {
  private:
   static constexpr std::size_t lines_few = 16;
 
-  [[gnu::always_inline]] static void prefetch(const Held* held) {
-    for (std::size_t at = 0; at <= sizeof(Held) + 32; at += 64) {
-      __builtin_prefetch(reinterpret_cast<const char*>(held) + at, 1);
-    }
-  }
-
   Instant own_hold(const Held& held) const;
   Line& line_for(std::uint32_t index);
+  std::unique_ptr<Held> new_held();
+  Line& insert(std::uint32_t index, std::unique_ptr<Held> held);
 
   Context& context_;
   Sensors& sensors_;
@@ -136,6 +157,7 @@ class Waiting {
   std::size_t count_ = 0;
   std::vector<std::uint32_t> places_;  // By sensor: one more than its place in `lines_`, or zero.
   std::vector<std::uint32_t> vacant_;  // The same of lines that were empty, since the last `tidy`.
+  std::vector<std::unique_ptr<Held>> spare_;  // The last is the most likely to be in the cache.
   std::size_t bytes_ = 0;
 };
 

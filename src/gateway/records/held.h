@@ -57,28 +57,36 @@ struct Held {
 
   Key key;
   SensorTime time;
-  Instant base;   // For a record with no time, its arrival.
-  Instant hold;   // The seal must stay below this, for it and those queued behind it.
-  Uptime oldest;  // The earliest arrival among those.
+  Instant base;  // For a record with no time, its arrival.
   std::uint64_t ticket = 0;
   Arrival arrival;
   Duration waited;  // As in its offer.
   std::uint32_t flags = 0;
   Search search = Search::none;
-  boost::container::small_vector<std::uint8_t, 32> values;
   std::vector<Token> causes;
+  boost::container::small_vector<std::uint8_t, 48> values;
 
-  Held(const Offer& offer, Instant base_time, const Arrival& arrived)
-      : key(offer.key),
-        time(offer.time),
-        base(base_time),
-        ticket(offer.ticket),
-        arrival(arrived),
-        waited(offer.waited),
-        flags(offer.flags),
-        values(offer.values.size(), boost::container::default_init),
-        causes(offer.causes.begin(), offer.causes.end()) {
-    copy_values(values.data(), offer.values.data(), values.size());
+  Held() = default;
+  Held(const Offer& offer, Instant base_time, const Arrival& arrived) {
+    assign(offer, offer.flags, base_time, arrived);
+  }
+
+  // Reuses its memory. `new_flags` replaces the offer's own.
+  [[gnu::always_inline]] void assign(const Offer& offer, std::uint32_t new_flags, Instant base_time,
+                                     const Arrival& arrived) {
+    key = offer.key;
+    time = offer.time;
+    base = base_time;
+    ticket = offer.ticket;
+    arrival = arrived;
+    waited = offer.waited;
+    flags = new_flags;
+    search = Search::none;
+    if (!causes.empty() || !offer.causes.empty()) [[unlikely]]
+      causes.assign(offer.causes.begin(), offer.causes.end());
+    if (values.size() != offer.values.size())
+      values.resize(offer.values.size(), boost::container::default_init);
+    copy_values(values.data(), offer.values.data(), offer.values.size());
   }
 
   Offer offer() const {

@@ -8,15 +8,20 @@
 namespace freezeframe::gateway {
 namespace {
 
-// Keys that are overtaken, lost and repeated, with times that now and then fall or leap.
+// Keys that are overtaken, lost and repeated, with times that now and then fall or leap. Some
+// counts are mixed with automatic keys, which rise by any step.
 std::vector<std::pair<Key, Instant>> rough_count(std::mt19937_64& random) {
   const auto one_in = [&](unsigned odds) { return random() % odds == 0; };
   const std::uint64_t jitter = 1 + random() % 12;
   std::multimap<std::uint64_t, std::pair<Key, Instant>> by_arrival;
   Instant time{1'000'000s};
+  const std::uint64_t automatic_from = random() % 600;
   for (std::uint64_t seq = 0; seq < 300; ++seq) {
     time += one_in(100) ? 5s : 1ms;
-    const Key key{{}, seq < 200 ? 1U : 2U, seq % 200};
+    Key key{{}, seq < 200 ? 1U : 2U, seq % 200};
+    if (automatic_from % 2 == 0) key.session -= 1;
+    if (seq >= automatic_from / 4 && automatic_from < 300 && !one_in(100))
+      key = {{}, 0, automatic_seq_min + seq * 4096 + random() % 4096};
     const Instant given = one_in(30) ? time - 1ms * static_cast<int>(random() % 4) : time;
     const int copies = one_in(40) ? 0 : one_in(40) ? 2 : 1;
     for (int copy = 0; copy < copies; ++copy) {
@@ -40,8 +45,9 @@ Stamp the_long_way(Stamper& stamper, const Key& key, Instant base, Instant seal)
 
 TEST(Window, GivesTheVerdictsAndStampsOfItsStamper) {
   std::size_t saved = 0;
+  std::size_t automatic = 0;
   std::size_t rejected = 0;
-  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+  for (std::uint64_t seed = 0; seed < 600; ++seed) {
     std::mt19937_64 random(seed);
     const Duration lateness = 1ms * static_cast<int>(random() % 20) - 3ms;
     Stamper alone;
@@ -52,7 +58,7 @@ TEST(Window, GivesTheVerdictsAndStampsOfItsStamper) {
       seal = std::max(seal, base - lateness);
       const Stamp expected = the_long_way(alone, key, base, seal);
       if (base > seal && window.save(key, base)) {
-        ++saved;
+        ++(is_automatic(key) ? automatic : saved);
         ASSERT_EQ(expected, Stamp{base}) << "seed " << seed;
       } else if (base <= seal && window.reject(key)) {
         ++rejected;
@@ -66,6 +72,7 @@ TEST(Window, GivesTheVerdictsAndStampsOfItsStamper) {
     }
   }
   EXPECT_GT(saved, 20'000U);
+  EXPECT_GT(automatic, 2'000U);
   EXPECT_GT(rejected, 1'000U);
 }
 
