@@ -105,6 +105,12 @@ struct GatewayOptions {
   // that an earlier run left in the spool. Off, since a gateway that knows its sensors beforehand
   // need hold no frontier for those. A script always has it. See journal/writers-with-a-spool.md.
   bool adopts_on_arrival = false;
+
+  // If it is set, most saved records are told to it in runs, and not to `on_verdicts`, under the
+  // same rules. That spares a table with a row for each. Unset, since `on_verdicts` must then no
+  // longer expect every record. Set it for millions of records a second. See
+  // journal/one-copy-and-runs-of-verdicts.md for the gain.
+  std::function<void(const SavedRuns&)> on_saved;
 };
 
 struct GatewayStatus {

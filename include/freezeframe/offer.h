@@ -54,6 +54,20 @@ struct Verdicts {
   }
 };
 
+// Records of one sensor that were newly saved as they were offered: each one's stamp is its time.
+struct SavedRun {
+  Key first;
+  std::uint64_t seq_step = 1;  // From one key to the next. It means nothing if there is only one.
+  std::uint32_t count = 0;
+};
+
+// It lasts as long as the call that it is passed to.
+struct SavedRuns {
+  std::span<const SavedRun> runs;
+  std::span<const std::uint64_t> tickets;  // One for each record, run by run.
+  GroupId group{};
+};
+
 // Takes a source's records. Spans of a few hundred cost least.
 class Intake {
  public:

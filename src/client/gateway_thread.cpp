@@ -74,6 +74,8 @@ Setup CoreThread::observed(Setup setup) {
       leftovers_.insert(leftovers_.end(), sensors.begin(), sensors.end());
     };
   }
+  if (!setup.options.on_verdicts && !setup.options.on_saved)
+    setup.options.on_saved = [](const SavedRuns& /*saved*/) {};
   setup.options.on_verdicts = [this, listener = setup.options.on_verdicts](const Verdicts& each) {
     rejections_.add(each, core_.clock());
     if (listener) listener(each);

@@ -203,7 +203,8 @@ Result<> DeviceGateway::connect() {
                                                .spool_bytes = settings_.spool_bytes,
                                                .evenly_spaced = true,
                                                .fixed_rates = settings_.fixed_rates,
-                                               .session_of = session_of_frame}));
+                                               .session_of = session_of_frame,
+                                               .on_saved = [](const SavedRuns& /*saved*/) {}}));
   explainer_ = gateway_.get();
   had_dataset_ = true;
   const CatalogPtr catalog = gateway_->catalog();

@@ -59,7 +59,9 @@ struct Scratch {
   BatchContent content;
   SheetWriter sheets;
   std::vector<std::uint64_t> tickets;
+  Records acked;  // Unlike those of `content`, its layouts are numbered by its batch.
   std::vector<Verdict> all_saved;
+  std::vector<SavedRun> saved_runs;
 };
 
 // The work that backlogs have taken. A step judges a whole run, or one record.

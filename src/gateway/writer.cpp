@@ -1,5 +1,6 @@
 #include "gateway/writer.h"
 
+#include "base/check.h"
 #include "gateway/live/notes.h"
 
 namespace freezeframe::gateway {
@@ -212,7 +213,10 @@ void Writer::take_acks() {
     }
     acked_at_ = context_.now.steady;
     Draft& draft = group_.drafts.ack();
-    questions_.on_acked(*batch);
+    const Result<std::shared_ptr<const BatchView>> view = BatchView::of(*batch, true);
+    CHECK(view.has_value(), "a gateway can read its own batch");
+    questions_.on_acked(**view);
+    draft.report_saved(group_.id, **view);
     group_.rejections.on_acked(*batch);
     group_.rejections.report(draft, group_.id);
     const Duration kept = group_.stream.lateness() + duplicate_slack;

@@ -37,6 +37,12 @@ SharedBytes join_body(const BodyParts& parts) {
   return SharedBytes(std::move(body));
 }
 
+SharedBytes close_body(Bytes body, ByteSpan rest) {
+  store(body.data(), static_cast<std::uint32_t>(body.size() - body_head_size) | in_sheets_bit);
+  body.insert(body.end(), rest.begin(), rest.end());
+  return SharedBytes(std::move(body));
+}
+
 Bytes encode_rest(const BatchContent& content) {
   Bytes bytes;
   if (content.rejected.empty() && content.notes.empty() && content.edits.empty()) return bytes;

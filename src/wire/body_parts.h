@@ -14,6 +14,10 @@ struct BodyParts {
 Result<BodyParts> split_body(ByteSpan body);
 SharedBytes join_body(const BodyParts& parts);
 
+// The same with no copy of the sheets, which `body` has after room for its head.
+constexpr std::size_t body_head_size = sizeof(std::uint32_t);
+SharedBytes close_body(Bytes body, ByteSpan rest);
+
 // These leave the saved records alone. Most batches have no rest, which then takes no bytes.
 Bytes encode_rest(const BatchContent& content);
 Result<> decode_rest(ByteSpan rest, BatchContent& content);

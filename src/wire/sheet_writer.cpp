@@ -86,20 +86,19 @@ std::span<const std::uint32_t> SheetWriter::add(const Records& records) {
   return order_;
 }
 
-std::array<std::uint64_t*, head::columns> SheetWriter::add_sheet(const Layout& layout,
-                                                                 const WholeSheet& sheet) {
+SheetWriter::Room SheetWriter::add_sheet(const Layout& layout, const WholeSheet& sheet) {
   begin(layout);
-  copy_values(room(sheet.values.size()), sheet.values.data(), sheet.values.size());
+  Room room{.values_at = size_ + hole_bytes_};
+  hole_bytes_ += holes_.emplace_back(size_, sheet.records * values_size_).second;
   records_ = sheet.records;
   streaks_ = sheet.streaks;
   for (std::size_t line = 0; line < streak_lines; ++line)
     wobbles_[line].assign(sheet.wobbles[line].begin(), sheet.wobbles[line].end());
-  std::array<std::uint64_t*, head::columns> columns{};
   for (std::size_t column = 0; column < head::columns; ++column) {
     if (heads_[column].size() < streaks_) heads_[column].resize(streaks_ + streaks_ / 4);
-    columns[column] = heads_[column].data();
+    room.heads[column] = heads_[column].data();
   }
-  return columns;
+  return room;
 }
 
 // A streak of one record keeps the steps of the one before, so that they widen no column.
@@ -181,6 +180,22 @@ SheetWriter::Written SheetWriter::finish() {
   written_.bytes = {bytes_.data(), size_};
   size_ = sheet_at_ = 0;
   return std::exchange(written_, {});
+}
+
+SheetWriter::Written SheetWriter::finish(Bytes& out, std::size_t room_after) {
+  Written written = finish();
+  const std::size_t start = out.size();
+  out.reserve(start + written.bytes.size() + std::exchange(hole_bytes_, 0) + room_after);
+  auto next = written.bytes.begin();
+  for (const auto& [at, size] : holes_) {
+    const auto hole = written.bytes.begin() + static_cast<std::ptrdiff_t>(at);
+    out.insert(out.end(), std::exchange(next, hole), hole);
+    out.resize(out.size() + size);
+  }
+  out.insert(out.end(), next, written.bytes.end());
+  holes_.clear();
+  written.bytes = ByteSpan(out).subspan(start);
+  return written;
 }
 
 }  // namespace freezeframe

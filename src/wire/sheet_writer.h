@@ -95,14 +95,17 @@ class SheetWriter {
   struct WholeSheet {
     std::size_t records = 0;
     std::size_t streaks = 0;
-    ByteSpan values;
     std::array<std::span<const std::int8_t>, streak_lines> wobbles;  // Empty if all zero.
   };
 
-  // Adds a sheet whose streaks are known. The caller then fills the columns that this gives, and
-  // tells `cover` the least and greatest of its stamps.
-  std::array<std::uint64_t*, head::columns> add_sheet(const Layout& layout,
-                                                      const WholeSheet& sheet);
+  struct Room {
+    std::array<std::uint64_t*, head::columns> heads;
+    std::size_t values_at = 0;  // In the sheets, once their holes are put in.
+  };
+
+  // Adds a sheet whose streaks are known, with a hole in place of its values. The caller then fills
+  // the heads, and tells `cover` the least and greatest of its stamps.
+  Room add_sheet(const Layout& layout, const WholeSheet& sheet);
   void cover(Instant least, Instant greatest) {
     written_.least = std::min(written_.least, least);
     written_.greatest = std::max(written_.greatest, greatest);
@@ -116,6 +119,9 @@ class SheetWriter {
 
   // Gives all the sheets, and starts afresh.
   Written finish();
+
+  // The same for those with holes. It appends them to `out`, with zeros in the holes.
+  Written finish(Bytes& out, std::size_t room_after);
 
  private:
   std::uint8_t* room(std::size_t size) {
@@ -140,6 +146,8 @@ class SheetWriter {
   Bytes bytes_;
   std::size_t size_ = 0;  // Of those that are in use.
   Written written_;
+  std::vector<std::pair<std::size_t, std::size_t>> holes_;  // Where in those, and how long.
+  std::size_t hole_bytes_ = 0;
 
   // Of the open sheet.
   std::size_t sheet_at_ = 0;

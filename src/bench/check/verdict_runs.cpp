@@ -146,6 +146,18 @@ void VerdictRuns::add_in_a_row(SensorIndex sensor, Number first, std::uint8_t le
   if (first < verdicts.size()) add_through(verdicts.size());
 }
 
+[[gnu::flatten]] void VerdictFolder::add(std::span<const SavedRun> saved, const IdTable& ids,
+                                         VerdictRuns& runs) {
+  for (const SavedRun& run : saved) {
+    const SensorIndex sensor = ids.index_of(run.first.sensor);
+    const std::uint32_t most = run.seq_step == 1 ? UINT8_MAX : 1;
+    for (std::uint32_t nth = 0; nth < run.count; nth += most) {
+      add_plain(sensor, static_cast<Number>(run.first.seq + nth * run.seq_step),
+                std::min(run.count - nth, most), runs);
+    }
+  }
+}
+
 void VerdictFolder::add_plain(SensorIndex sensor, Number first, std::uint32_t length,
                               VerdictRuns& runs) {
   if (sensor >= rows_.size()) [[unlikely]] {

@@ -135,6 +135,7 @@ struct VerdictRuns {
 class VerdictFolder {
  public:
   void add(const Verdicts& verdicts, const IdTable& ids, VerdictRuns& runs);
+  void add(std::span<const SavedRun> saved, const IdTable& ids, VerdictRuns& runs);
 
   // Adds all that it still holds.
   void flush(VerdictRuns& runs);

@@ -121,6 +121,7 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
       fleet.sensors_of(index), [&](SensorIndex sensor) { return fleet[sensor].evenly_spaced(); });
   options.fixed_rates = options.evenly_spaced;
   options.on_verdicts = std::bind_front(&SimulatedGateway::on_verdicts, self.get());
+  options.on_saved = std::bind_front(&SimulatedGateway::on_saved, self.get());
   self->gateway_ = TRY(Gateway::open(cluster_file, std::move(options)));
 
   std::vector<SensorId> own;
@@ -236,7 +237,14 @@ void SimulatedGateway::on_verdicts(const Verdicts& verdicts) {
   if (news_.rejection.empty() && verdicts.verdicts.front() != Verdict::saved) {
     news_.rejection = gateway_->explain(verdicts, 0);
   }
-  time_acks(verdicts);
+  time_acks(verdicts.tickets);
+}
+
+void SimulatedGateway::on_saved(const SavedRuns& saved) {
+  const std::lock_guard lock(mutex_);
+  const SampledCpu::Stretch stretch(counting_cpu_);
+  folder_.add(saved.runs, ids_, news_.runs);
+  start_ ? time_acks(saved.tickets) : count_old(saved.tickets.size());
 }
 
 void SimulatedGateway::count_old(std::size_t count) {
@@ -244,9 +252,8 @@ void SimulatedGateway::count_old(std::size_t count) {
   if (old_verdicts_ != nullptr) *old_verdicts_ += count;
 }
 
-void SimulatedGateway::time_acks(const Verdicts& verdicts) {
+void SimulatedGateway::time_acks(std::span<const std::uint64_t> tickets) {
   const Elapsed now = clock_.now() - start_->origin();
-  const std::span<const std::uint64_t> tickets = verdicts.tickets;
   const auto [earliest, old] = survey(tickets, now - unspooled);
   if (old > 0) count_old(old);
   const Scenario& scenario = fleet_.scenario();

@@ -65,8 +65,9 @@ class SimulatedGateway : private Source {
   std::span<const Token> causes_of(const Arrival& record, Token& room) const;
   void note_lost(std::span<const Arrival> lost);
   void on_verdicts(const Verdicts& verdicts);
+  void on_saved(const SavedRuns& saved);
   void count_old(std::size_t count);
-  void time_acks(const Verdicts& verdicts);
+  void time_acks(std::span<const std::uint64_t> tickets);
 
   const Fleet& fleet_;
   std::uint32_t index_;

@@ -59,6 +59,11 @@ class Sensors {
     return entry != indexes_.end() ? std::optional(entry->second) : std::nullopt;
   }
 
+  // Quicker if it has that index, as it mostly has for a walk in order of id.
+  std::optional<std::uint32_t> find(SensorId id, std::uint32_t guess) const {
+    return guess < ids_.size() && ids_[guess] == id ? std::optional(guess) : find(id);
+  }
+
   // Nothing, unless its records belong in this group.
   std::optional<std::uint32_t> find_here(SensorId id) const {
     const std::optional<std::uint32_t> index = find(id);

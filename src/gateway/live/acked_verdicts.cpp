@@ -126,22 +126,25 @@ bool AckedVerdicts::has_content(std::uint32_t index, const Key& key, std::uint64
   return std::find(contents.rbegin(), contents.rend(), mixed(key, content)) != contents.rend();
 }
 
-void AckedVerdicts::add(const Batch& batch, const Sensors& sensors, bool with_contents) {
-  const Result<BatchView> view = BatchView::of_body(batch.body);
-  if (!view) return;
+void AckedVerdicts::add(const BatchView& batch, const Sensors& sensors, bool with_contents) {
   latest_.resize(sensors.size());
   earlier_.resize(sensors.size());
   if (with_contents) contents_.resize(sensors.size());
-  view->for_each_streak({}, [&](const Streak& streak) {
-    const std::optional<std::uint32_t> index = sensors.find(streak.sensor);
-    if (index) add(*index, streak);
-    if (index && with_contents) add_contents(*index, streak);
+  std::uint32_t guess = 0;
+  batch.for_each_streak({}, [&](const Streak& streak) {
+    const std::optional<std::uint32_t> index = sensors.find(streak.sensor, guess);
+    if (!index) return;
+    guess = *index + 1;
+    __builtin_prefetch(latest_.data() + guess + 16, 1);
+    add(*index, streak);
+    if (with_contents) add_contents(*index, streak);
   });
-  const BatchContent& rest = view->rest();
+  const BatchContent& rest = batch.rest();
   for (std::size_t row = 0; row < rest.rejected.size(); ++row) {
     const Record record = rest.rejected[row];
     // Stamps tell what to forget, so none may be wild.
-    const Instant stamp = rest.reasons[row] == Verdict::future ? batch.seal : record.stamp.instant;
+    const Instant stamp =
+        rest.reasons[row] == Verdict::future ? batch.batch().seal : record.stamp.instant;
     if (const std::optional<std::uint32_t> index = sensors.find(record.key.sensor))
       add(*index, {record.key.seq, stamp, record.key.session, 0, 0, 1, rest.reasons[row]});
   }

@@ -16,7 +16,7 @@ class AckedVerdicts {
   ~AckedVerdicts() { clear(); }
 
   // Contents take 8 bytes for each record.
-  void add(const Batch& batch, const Sensors& sensors, bool with_contents);
+  void add(const BatchView& batch, const Sensors& sensors, bool with_contents);
   void clear();
 
   // Finding nothing proves nothing. The record has only its key and stamp.

@@ -93,9 +93,9 @@ bool Questions::remembers() const {
   return context_.now.steady < causes_.questioned_at() + chains_last;
 }
 
-void Questions::on_acked(const Batch& batch) {
+void Questions::on_acked(const BatchView& batch) {
   const Uptime now = acked_at_ = context_.now.steady;
-  if (const std::optional<Uptime> sent_at = group_.drafts.sent_at(batch.number))
+  if (const std::optional<Uptime> sent_at = group_.drafts.sent_at(batch.batch().number))
     tally_.quickest_ack = std::min(tally_.quickest_ack, now - *sent_at);
   const bool are_slow = tally_.questions >= questions_many && tally_.quickest_ack >= far_ack_min &&
                         tally_.quickest_ack <= far_ack_max;

@@ -17,7 +17,7 @@ class Questions {
   void add(NodeId via, const AskWriter& ask);
 
   bool empty() const { return questions_.empty(); }
-  void on_acked(const Batch& batch);
+  void on_acked(const BatchView& batch);
 
   // Call it in each turn, after the records have been judged. It also insists on this group's own.
   Uptime review();

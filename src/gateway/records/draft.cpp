@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "gateway/records/saved_verdicts.h"
 
 namespace freezeframe::gateway {
 
@@ -77,21 +78,22 @@ std::size_t Draft::offers() const {
 void Draft::send(StreamWriter& writer, Instant seal, Duration age) {
   sent_at_ = context_.now.steady;
   BatchContent& content = context_.scratch.content;
-  saved_.table.write(context_.scratch.sheets);
   rejected_.table.copy_to(content.rejected);
   drop_own_flags(content.rejected);
   content.reasons = rejected_.verdicts;
   content.notes = notes_;
-  writer.send(seal, encode_body(context_.scratch.sheets, content), context_.now, age);
+  writer.send(seal, saved_.table.encode(context_.scratch.sheets, content), context_.now, age);
+}
+
+void Draft::report_saved(GroupId group, const BatchView& batch) {
+  if (saved_.table.size() > 0)
+    gateway::report_saved(context_, group, seal_before_, batch, saved_.table.tickets());
 }
 
 void Draft::report(GroupId group, const Keep& keep) {
-  if (saved_.table.size() > 0) {
-    Scratch& scratch = context_.scratch;
-    scratch.all_saved.resize(saved_.table.size(), Verdict::saved);
-    const std::span<const std::uint64_t> tickets = saved_.table.lend(scratch.content.saved);
-    context_.report({scratch.content.saved, scratch.all_saved, tickets, group, seal_before_});
-    saved_.table.take_back(scratch.content.saved);
+  if (saved_.table.size() > 0 && sent_at_ == never) {
+    context_.report(saved_.table, std::vector(saved_.table.size(), Verdict::saved), group,
+                    seal_before_, false);
   }
   for (const Part* part : {&rejected_, &repeats_}) {
     const bool repeats = part == &repeats_;
@@ -111,7 +113,7 @@ std::optional<Judged> Draft::match(Link& link, const Key& key) const {
   if (record.key == key) {
     return Judged{record, &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
   }
-  link = part.table.earlier(row);
+  link = part.table.earlier(row, key);
   return std::nullopt;
 }
 

@@ -7,6 +7,7 @@
 #include "gateway/context.h"
 #include "gateway/records/parcel.h"
 #include "stream/stream_writer.h"
+#include "wire/batch_view.h"
 
 namespace freezeframe::gateway {
 
@@ -66,7 +67,10 @@ class Draft {
   // Then: the row of each record that the batch saves, in the batch's order.
   std::vector<std::uint32_t> body_order() const { return saved_.table.order(); }
 
-  // Gives the verdicts, in up to three calls of the listener. `keep` is first shown those of
+  // Once it is acked: gives the verdicts of what its batch saves.
+  void report_saved(GroupId group, const BatchView& batch);
+
+  // Gives the other verdicts, in up to three calls of the listener. `keep` is first shown those of
   // records that it does not save, and returns true if it will tell them itself.
   using Keep = std::function<bool(Parcel label, const RunTable&, const std::vector<Verdict>&,
                                   Instant seal, bool repeats)>;

@@ -5,30 +5,36 @@
 #include <numeric>
 
 #include "base/check.h"
-#include "base/vectorised.h"
+#include "wire/body_parts.h"
 
 namespace freezeframe::gateway {
-namespace {
 
-// A run is spread out this many records at a time, whatever its length.
-constexpr std::size_t lanes = 8;
-
-using Words [[gnu::vector_size(4 * lanes), gnu::aligned(4), gnu::may_alias]] = std::uint32_t;
-using Longs [[gnu::vector_size(8 * lanes), gnu::aligned(8), gnu::may_alias]] = std::uint64_t;
-
-void spread(void* to, std::uint32_t word) { *static_cast<Words*>(to) = Words{} + word; }
-
-void spread(void* to, std::uint64_t first, std::uint64_t step, std::uint64_t from) {
-  *static_cast<Longs*>(to) = first + (Longs{0, 1, 2, 3, 4, 5, 6, 7} + from) * step;
+[[gnu::noinline]] RunPlace RunEnd::extend_off_the_lines(std::uint64_t seq, std::uint64_t stamp,
+                                                        std::uint64_t time) {
+  if (count == 1) {
+    const Numbers steps{seq - last[0], stamp - last[1], time - last[2]};
+    if ((steps[0] | steps[1] | steps[2]) > UINT32_MAX || steps[0] == 0 ||
+        std::min(steps[1], steps[2]) < Line::wobbly_step_min) {
+      return 0;
+    }
+    for (std::size_t line = 0; line < streak_lines; ++line)
+      step[line] = static_cast<std::uint32_t>(steps[line]);
+    last = {seq, stamp, time};
+    ++count;
+    return stepped;
+  }
+  const std::uint64_t seq_off = seq - last[0] - step[0];
+  const std::uint64_t stamp_off = stamp - last[1] - step[1];
+  const std::uint64_t time_off = time - last[2] - step[2];
+  if (((seq_off + 128) | (stamp_off + 128) | (time_off + 128)) >= 256 ||
+      (seq_off != 0 &&
+       (step[0] < Line::wobbly_step_min || !may_share_a_streak(seq - seq_off, last[0])))) {
+    return 0;
+  }
+  last = {seq - seq_off, stamp - stamp_off, time - time_off};
+  return count++ |
+         static_cast<RunPlace>((seq_off & 0xFF) << 8 | (stamp_off & 0xFF) << 16 | time_off << 24);
 }
-
-template <class Entry>
-void add_wobble(std::span<const std::int8_t> wobble, Entry* column) {
-  using Difference = decltype(*column - *column);
-  for (const std::int8_t by : wobble) *column++ += Difference(std::int64_t{by});
-}
-
-}  // namespace
 
 void RunTable::clear(std::uint32_t serial) {
   serial_ = serial;
@@ -46,7 +52,7 @@ std::size_t RunTable::add(const Offer& offer, std::uint32_t flags, Stamp stamp,
 }
 
 std::uint32_t RunTable::begin_run(RunEnd& end, const Offer& offer, std::uint32_t flags, Stamp stamp,
-                                  std::uint32_t layout) {
+                                  std::uint32_t layout, Link earlier) {
   if (run_count_ == runs_.size()) [[unlikely]]
     make_room(0, 1, 0);
   Run& run = runs_[run_count_];
@@ -60,6 +66,7 @@ std::uint32_t RunTable::begin_run(RunEnd& end, const Offer& offer, std::uint32_t
   run.logical = end.logical = stamp.logical;
   run.flags = end.flags = flags;
   run.layout = layout;
+  run.earlier = earlier;
   end.table = serial_;
   end.run = static_cast<std::uint16_t>(run_count_);
   // A sheet needs a byte for each record.
@@ -81,15 +88,11 @@ bool RunTable::any_has(std::uint32_t flags) const {
   return std::ranges::any_of(runs(), [&](const Run& run) { return (run.flags & flags) != 0; });
 }
 
-void RunTable::make_columns(Records& records, std::size_t size) const {
+void RunTable::copy_to(Records& records) const {
   if (records.layouts.size() != layouts_->all().size()) records.layouts = layouts_->all();
-  const auto resize = [size](auto&... columns) { (columns.resize(size), ...); };
+  const auto resize = [this](auto&... columns) { (columns.resize(size_), ...); };
   resize(records.sensor, records.session, records.seq, records.stamp, records.logical, records.time,
          records.flags, records.layout, records.offset);
-}
-
-void RunTable::copy_to(Records& records) const {
-  make_columns(records, size_);
   records.values.resize(values_size_);
   for (std::size_t row = 0, at = 0; row < size_; ++row) {
     const Record kept = record(row);
@@ -156,53 +159,19 @@ void RunTable::sort_runs() {
 
 void RunTable::arrange() {
   if (run_order_.size() == run_count_) return;
-  struct Target {
-    std::uint32_t start, first_byte, size;
-  };
-  thread_local std::vector<Target> all_targets;
-  thread_local Bytes arranged;
   sort_runs();
   row_room_ = 0;
-  all_targets.resize(run_count_);
-  const std::span<Target> targets = all_targets;
-  const std::span<Row> rows = std::span(rows_).first(size_);
-  const std::uint8_t* const from = values_.data();
-  arranged.resize(values_size_);
-  std::uint8_t* const to = arranged.data();
-  tickets_.resize(size_);
-  std::uint64_t* const tickets = tickets_.data();
-  for (const Row& row : rows) {
-    runs_[row.run].count = (row.place & 0xFF) + 1;
-    // These are about to be written in no order.
-    __builtin_prefetch(to + row.first_byte, 1);
-    __builtin_prefetch(tickets + (&row - rows.data()), 1);
-  }
-  Target next{};
-  for (const std::uint32_t& index : run_order_) {
-    prefetch_after(index);
-    Run& run = runs_[index];
-    run.start = next.start;
-    next.size = layouts_->values_size(run.layout);
-    targets[index] = next;
-    next.start += run.count;
-    next.first_byte += run.count * next.size;
-  }
-  CHECK(next.first_byte == values_size_, "each record's values fit its layout");
+  targets_.assign(run_count_, {});
+  const std::span<Target> targets = targets_;
+  const std::span<const Row> rows = std::span(rows_).first(size_);
   RunPlace any = 0;
-  for (Row& row : rows) {
-    const auto& [start, run_byte, size] = targets[row.run];
-    const std::uint32_t nth = row.place & 0xFF;
-    const std::uint32_t first_byte = run_byte + nth * size;
+  for (const Row& row : rows) {
+    __builtin_prefetch(&row + 32);
+    targets[row.run].count = (row.place & 0xFF) + 1;
     any |= row.place;
-    tickets[start + nth] = row.ticket;
-    copy_values(to + first_byte, from + std::exchange(row.first_byte, first_byte), size);
   }
-  // A small table must not be left with a large one's memory.
-  if (arranged.capacity() > 4 * values_.capacity()) {
-    values_ = arranged;
-  } else {
-    values_.swap(arranged);
-  }
+  for (std::uint32_t start = 0; const std::uint32_t run : run_order_)
+    targets[run].start = std::exchange(start, start + targets[run].count);
   for (std::size_t line = 0; line < streak_lines; ++line) {
     wobbles_[line].resize(wobble_of(any, line) != 0 ? size_ : 0);
     const std::span<std::int8_t> wobble = wobbles_[line];
@@ -211,24 +180,48 @@ void RunTable::arrange() {
   }
 }
 
-void RunTable::write(SheetWriter& sheets) {
-  arrange();
-  ByteSpan values = values_;
-  const auto layout_of = [this](std::uint32_t run) { return runs_[run].layout; };
-  for (auto first = run_order_.begin(); first != run_order_.end();) {
-    const auto end =
-        std::ranges::upper_bound(first, run_order_.end(), layout_of(*first), {}, layout_of);
-    write_sheet(sheets, {std::exchange(first, end), end}, values);
+// This is the one copy of a record's values between its table and the sockets.
+void RunTable::place_rows(std::uint8_t* sheets) {
+  if (tickets_.size() < size_) tickets_.resize(size_ + size_ / 4);
+  std::uint64_t* const tickets = tickets_.data();
+  for (std::size_t row = 0; row < size_; row += 8) __builtin_prefetch(tickets + row, 1);
+  const Target* const targets = targets_.data();
+  const std::uint8_t* const values = values_.data();
+  for (const Row& row : std::span(rows_).first(size_)) {
+    const Target target = targets[row.run];
+    const std::size_t nth = row.place & 0xFF;
+    const std::uint8_t* const from = values + row.first_byte;
+    __builtin_prefetch(from + 1024);
+    tickets[target.start + nth] = row.ticket;
+    copy_values(sheets + target.first_byte + nth * target.values_size, from, target.values_size);
   }
 }
 
-// It takes its values from the front of `values`.
-void RunTable::write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs,
-                           ByteSpan& values) const {
-  const Run& front = runs_[its_runs.front()];
-  const Run& back = runs_[its_runs.back()];
-  const std::size_t start = front.start;
-  SheetWriter::WholeSheet sheet{back.start + back.count - start, its_runs.size()};
+Body RunTable::encode(SheetWriter& sheets, const BatchContent& rest) {
+  if (size_ == 0) return encode_body(sheets, rest);
+  arrange();
+  const auto layout_of = [this](std::uint32_t run) { return runs_[run].layout; };
+  std::size_t values_size = 0;
+  for (auto first = run_order_.begin(); first != run_order_.end();) {
+    const auto end =
+        std::ranges::upper_bound(first, run_order_.end(), layout_of(*first), {}, layout_of);
+    values_size += write_sheet(sheets, {std::exchange(first, end), end});
+  }
+  CHECK(values_size == values_size_, "each record's values fit its layout");
+  const Bytes after = encode_rest(rest);
+  Bytes body(body_head_size);
+  const SheetWriter::Written written = sheets.finish(body, after.size());
+  place_rows(body.data() + body_head_size);
+  return {close_body(std::move(body), after), written.least, written.greatest};
+}
+
+// Gives the size of its values.
+std::size_t RunTable::write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs) {
+  const std::uint32_t layout = runs_[its_runs.front()].layout;
+  const std::uint32_t values_size = layouts_->values_size(layout);
+  const std::uint32_t start = targets_[its_runs.front()].start;
+  const Target& last = targets_[its_runs.back()];
+  SheetWriter::WholeSheet sheet{last.start + last.count - start, its_runs.size()};
   std::uint32_t wobbly = 0;
   for (std::size_t line = 0; line < streak_lines; ++line) {
     if (wobbles_[line].empty()) continue;
@@ -237,24 +230,26 @@ void RunTable::write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> i
     sheet.wobbles[line] = wobble;
     wobbly |= 1U << line;
   }
-  sheet.values = values.first(sheet.records * layouts_->values_size(front.layout));
-  values = values.subspan(sheet.values.size());
-  const auto columns = sheets.add_sheet(layouts_->all()[front.layout], sheet);
+  const auto [columns, values_at] = sheets.add_sheet(layouts_->all()[layout], sheet);
   // A run of one record is given the steps of another, so that they widen no column.
   const auto longer =
-      std::ranges::find_if(its_runs, [this](std::uint32_t run) { return runs_[run].count > 1; });
+      std::ranges::find_if(its_runs, [this](std::uint32_t run) { return targets_[run].count > 1; });
   auto step = longer != its_runs.end() ? runs_[*longer].step : Run().step;
   Instant least = end_of_time;
   Instant greatest = beginning_of_time;
   for (std::size_t nth = 0; nth < its_runs.size(); ++nth) {
     prefetch_after(its_runs[nth]);
     const Run& run = runs_[its_runs[nth]];
-    if (run.count > 1) step = run.step;
-    const std::size_t end = run.start + run.count - start;
-    const Streak streak{
-        .stamps = {run.first[1], step[1], (wobbly & 2) != 0 ? &wobbles_[1][run.start] : nullptr}};
+    Target& target = targets_[its_runs[nth]];
+    if (target.count > 1) step = run.step;
+    target.first_byte =
+        static_cast<std::uint32_t>(values_at + (target.start - start) * values_size);
+    target.values_size = values_size;
+    const std::size_t end = target.start + target.count - start;
+    const Line stamps{run.first[1], step[1],
+                      (wobbly & 2) != 0 ? &wobbles_[1][target.start] : nullptr};
     least = std::min(least, Instant{Duration(run.first[1])});
-    greatest = std::max(greatest, streak.stamp(run.count - 1));
+    greatest = std::max(greatest, Instant{Duration(stamps[target.count - 1])});
     columns[head::sensor][nth] = raw(run.sensor);
     columns[head::end][nth] = end;
     columns[head::session][nth] = run.session;
@@ -269,53 +264,15 @@ void RunTable::write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> i
     columns[head::lead_step][nth] = std::uint64_t{step[2]} - step[1];
   }
   sheets.cover(least, greatest);
+  return sheet.records * values_size;
 }
 
 std::vector<std::uint32_t> RunTable::order() const {
   CHECK(run_order_.size() == run_count_, "only a table that is in a batch has its order");
   std::vector<std::uint32_t> rows(size_);
   for (std::uint32_t row = 0; row < size_; ++row)
-    rows[runs_[rows_[row].run].start + (rows_[row].place & 0xFF)] = row;
+    rows[targets_[rows_[row].run].start + (rows_[row].place & 0xFF)] = row;
   return rows;
-}
-
-VECTORISED void RunTable::spread_runs(Records& records) const {
-  const auto [sensor, session, seq, stamp, logical, time, flags, layout, offset] =
-      [](auto&... columns) {
-        return std::tuple(columns.data()...);
-      }(records.sensor, records.session, records.seq, records.stamp, records.logical, records.time,
-        records.flags, records.layout, records.offset);
-  std::uint64_t first_byte = 0;
-  for (const std::uint32_t& index : run_order_) {
-    prefetch_after(index);
-    const Run& run = runs_[index];
-    const std::uint64_t size = layouts_->values_size(run.layout);
-    for (std::size_t nth = 0, row = run.start; nth < run.count; nth += lanes, row += lanes) {
-      spread(sensor + row, raw(run.sensor));
-      spread(session + row, run.session);
-      spread(seq + row, run.first[0], run.step[0], nth);
-      spread(stamp + row, run.first[1], run.step[1], nth);
-      spread(logical + row, run.logical);
-      spread(time + row, run.first[2], run.step[2], nth);
-      spread(flags + row, run.flags & ~own_flags);
-      spread(layout + row, run.layout);
-      spread(offset + row, first_byte, size, nth);
-    }
-    first_byte += run.count * size;
-  }
-}
-
-std::span<const std::uint64_t> RunTable::lend(Records& records) {
-  CHECK(size_ > 0, "an empty table is not lent");
-  arrange();
-  make_columns(records, size_ + lanes);
-  spread_runs(records);
-  make_columns(records, size_);
-  add_wobble(wobbles_[0], records.seq.data());
-  add_wobble(wobbles_[1], records.stamp.data());
-  add_wobble(wobbles_[2], records.time.data());
-  values_.swap(records.values);
-  return tickets_;
 }
 
 }  // namespace freezeframe::gateway

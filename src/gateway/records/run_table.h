@@ -8,6 +8,7 @@
 
 #include "gateway/records/layouts.h"
 #include "gateway/records/own_flags.h"
+#include "wire/batch.h"
 #include "wire/key_runs.h"
 #include "wire/sheet_writer.h"
 
@@ -45,36 +46,13 @@ struct RunEnd {
   // Zero if the record does not fit.
   [[gnu::always_inline]] RunPlace extend(std::uint64_t seq, std::uint64_t stamp,
                                          std::uint64_t time) {
-    const std::uint64_t seq_off = seq - last[0] - step[0];
-    const std::uint64_t stamp_off = stamp - last[1] - step[1];
-    const std::uint64_t time_off = time - last[2] - step[2];
     if (count == count_max || !may_share_a_streak(seq, last[0])) return 0;
-    RunPlace place = count;
-    if ((seq_off | stamp_off | time_off) == 0) [[likely]] {
-      last = {seq, stamp, time};
-    } else if (count == 1) {
-      const Numbers steps{seq - last[0], stamp - last[1], time - last[2]};
-      if ((steps[0] | steps[1] | steps[2]) > UINT32_MAX || steps[0] == 0 ||
-          std::min(steps[1], steps[2]) < Line::wobbly_step_min) {
-        return 0;
-      }
-      for (std::size_t line = 0; line < streak_lines; ++line)
-        step[line] = static_cast<std::uint32_t>(steps[line]);
-      last = {seq, stamp, time};
-      place = stepped;
-    } else {
-      if (((seq_off + 128) | (stamp_off + 128) | (time_off + 128)) >= 256 ||
-          (seq_off != 0 &&
-           (step[0] < Line::wobbly_step_min || !may_share_a_streak(seq - seq_off, last[0])))) {
-        return 0;
-      }
-      last = {seq - seq_off, stamp - stamp_off, time - time_off};
-      place |=
-          static_cast<RunPlace>((seq_off & 0xFF) << 8 | (stamp_off & 0xFF) << 16 | time_off << 24);
-    }
-    ++count;
-    return place;
+    if (seq != last[0] + step[0] || stamp != last[1] + step[1] || time != last[2] + step[2])
+      return extend_off_the_lines(seq, stamp, time);
+    last = {seq, stamp, time};
+    return count++;
   }
+  RunPlace extend_off_the_lines(std::uint64_t seq, std::uint64_t stamp, std::uint64_t time);
 
   // In place of a run's second place, if that record has changed the steps.
   static constexpr RunPlace stepped = 1 << 8;
@@ -109,12 +87,12 @@ class RunTable {
       keep_the_rest(offer, flags);
     RunPlace place = 0;
     if (end.table == serial_ && end.session == offer.key.session && end.flags == flags &&
-        end.logical == stamp.logical) {
+        end.logical == stamp.logical && !earlier.rejected()) {
       place = end.extend(offer.key.seq, number_of(stamp.instant), number_of(offer.time));
     }
     std::uint32_t run = end.run;
     if (place == 0) {
-      run = begin_run(end, offer, flags, stamp, layout);
+      run = begin_run(end, offer, flags, stamp, layout, earlier);
     } else if (place == RunEnd::stepped) [[unlikely]] {
       runs_[run].step = end.step;
       place = 1;
@@ -181,7 +159,14 @@ class RunTable {
             &layouts_->all()[run.layout],
             {values_.data() + kept.first_byte, layouts_->values_size(run.layout)}};
   }
-  Link earlier(std::size_t row) const { return rows_[row].earlier; }
+
+  // The sensor's last record before this row that may have the key. A run's keys rise.
+  Link earlier(std::size_t row, const Key& key) const {
+    const Run& run = runs_[rows_[row].run];
+    const bool may_be_in_run = key.session == run.session && key.seq >= run.first[0] &&
+                               key.seq < run.at(0, rows_[row].place);
+    return may_be_in_run ? rows_[row].earlier : run.earlier;
+  }
   bool any_has(std::uint32_t flags) const;
 
   // Calls `visit(offer, stamp, layout)` for each row, in order. It may change the offer.
@@ -221,17 +206,12 @@ class RunTable {
 
   // ---- In a batch's order: by layout, then by sensor. Nothing may be added afterwards ----
 
-  // Adds them to its sheets, without the gateway's own flags.
-  void write(SheetWriter& sheets);
+  // The body of a batch that saves them, without the gateway's own flags. `sheets` is borrowed.
+  Body encode(SheetWriter& sheets, const BatchContent& rest);
 
-  // Then: the rows as they lie there.
+  // Then: the rows as they lie there, and their tickets.
   std::vector<std::uint32_t> order() const;
-
-  // Replaces the contents of `records`, without the gateway's own flags, and gives the tickets. The
-  // values are not copied but lent, and nothing else may be done with this table until it has taken
-  // them back.
-  std::span<const std::uint64_t> lend(Records& records);
-  void take_back(Records& records) { values_.swap(records.values); }
+  std::span<const std::uint64_t> tickets() const { return std::span(tickets_).first(size_); }
 
  private:
   struct alignas(64) Run {
@@ -242,9 +222,7 @@ class RunTable {
     std::uint32_t logical = 0;
     std::uint32_t flags = 0;
     std::uint32_t layout = 0;
-    // Once the table is arranged: its length, and its first record's place in the batch.
-    std::uint32_t count = 0;
-    std::uint32_t start = 0;
+    Link earlier;  // Of its first record.
 
     std::uint64_t at(std::size_t line, RunPlace place) const {
       return first[line] + std::uint64_t{place & 0xFF} * step[line] +
@@ -258,6 +236,14 @@ class RunTable {
     std::uint64_t ticket = 0;
     std::uint32_t first_byte = 0;
     Link earlier;
+  };
+
+  // Where a run lies in its batch.
+  struct Target {
+    std::uint32_t count = 0;
+    std::uint32_t start = 0;       // Among the records.
+    std::uint32_t first_byte = 0;  // In the sheets.
+    std::uint32_t values_size = 0;
   };
 
   static constexpr std::size_t row_bytes = 40;
@@ -274,18 +260,16 @@ class RunTable {
   // What it adds is zeroed and may be cut off again, so it adds little.
   void make_room(std::size_t rows, std::size_t runs, std::size_t values_size);
   std::uint32_t begin_run(RunEnd& end, const Offer& offer, std::uint32_t flags, Stamp stamp,
-                          std::uint32_t layout);
+                          std::uint32_t layout, Link earlier);
   void keep_the_rest(const Offer& offer, std::uint32_t flags);
-  void make_columns(Records& records, std::size_t size) const;
   // Fetches a run that comes a little after this entry of `run_order_`.
   [[gnu::always_inline]] void prefetch_after(const std::uint32_t& entry) const {
     __builtin_prefetch(&runs_[(&entry)[std::min<std::ptrdiff_t>(24, &run_order_.back() - &entry)]]);
   }
   void sort_runs();
   void arrange();
-  void write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs,
-                   ByteSpan& values) const;
-  void spread_runs(Records& records) const;
+  std::size_t write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs);
+  void place_rows(std::uint8_t* sheets);
 
   const Layouts* layouts_;
   std::size_t size_ = 0;
@@ -301,8 +285,9 @@ class RunTable {
   std::vector<std::uint32_t> effects_;
   std::vector<Uptime> arrivals_;
 
-  // Once it is arranged, these and the values are in the batch's order.
+  // Once it is arranged, these are in the batch's order, but for the targets, which are by run.
   std::vector<std::uint32_t> run_order_;
+  std::vector<Target> targets_;
   std::vector<std::uint64_t> tickets_;
   std::array<std::vector<std::int8_t>, streak_lines> wobbles_;  // Empty if all zero.
 };

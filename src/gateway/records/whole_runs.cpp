@@ -113,6 +113,7 @@ std::vector<std::uint32_t> RunTable::take_runs(const RunTable& from, std::uint64
       left.push_back(static_cast<std::uint32_t>(&row - rows.data()));
       continue;
     }
+    if ((row.place & 0xFF) == 0) runs_[its.run].earlier = *its.latest;
     kept[size] = {its.run, row.place, row.ticket, at, *its.latest};
     *its.latest = {batch, false, size++};
     copy_values(to + at, from.values_.data() + row.first_byte, its.values_size);

@@ -9,9 +9,9 @@ bool suits_runs(const RunTable& records) {
 }
 
 SavingBatch encode_runs(RunTable& records, SheetWriter& sheets, std::vector<std::uint32_t>& order) {
-  records.write(sheets);
+  Body body = records.encode(sheets, BatchContent());
   order = records.order();
-  return {encode_body(sheets, BatchContent()).bytes, order};
+  return {std::move(body.bytes), order};
 }
 
 bool add_runs(const StoredBody& stored, RunTable& table, Layouts& layouts) {

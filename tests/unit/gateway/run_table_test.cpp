@@ -63,9 +63,8 @@ TEST(RunTable, GivesBackEachRecordAsItCame) {
 
     SheetWriter sheets;
     std::vector<std::uint32_t> expected_order;
-    table.write(sheets);
     BatchContent decoded;
-    ASSERT_TRUE(decode_body(encode_body(sheets, {}).bytes, decoded));
+    ASSERT_TRUE(decode_body(table.encode(sheets, {}).bytes, decoded));
     EXPECT_TRUE(std::ranges::equal(encode_body(decoded).bytes.span(),
                                    encode_body({.saved = given}, &expected_order).bytes.span()));
     EXPECT_EQ(table.order(), expected_order);
@@ -104,8 +103,7 @@ TEST(RunTable, KeepsEachRecordOfARunThroughItsBatchAndItsVerdicts) {
       table.add_to(ends[sensor], offer, flags | came_before_due, stamp, layout, {});
       given.push_back({key, stamp, offer.time, flags, &layouts.all()[layout], values});
     }
-    table.write(sheets);
-    const Batch batch = make_batch(StreamId{1}, 1, Instant{}, encode_body(sheets, {}), false);
+    const Batch batch = make_batch(StreamId{1}, 1, Instant{}, table.encode(sheets, {}), false);
     BatchContent decoded;
     ASSERT_TRUE(decode_batch(batch, decoded));
     if (round > 100) {
@@ -113,15 +111,10 @@ TEST(RunTable, KeepsEachRecordOfARunThroughItsBatchAndItsVerdicts) {
     }
     const std::vector<std::uint32_t> order = table.order();
     ASSERT_EQ(std::set(order.begin(), order.end()).size(), given.size());
-    Records lent;
-    const std::span<const std::uint64_t> tickets = table.lend(lent);
-    ASSERT_TRUE(std::ranges::equal(tickets, order));
-    for (const Records* records : {&decoded.saved, &lent}) {
-      ASSERT_EQ(records->size(), given.size());
-      for (std::size_t row = 0; row < given.size(); ++row)
-        ASSERT_EQ(fields_of((*records)[row]), fields_of(given[order[row]])) << round;
-    }
-    table.take_back(lent);
+    ASSERT_TRUE(std::ranges::equal(table.tickets(), order));
+    ASSERT_EQ(decoded.saved.size(), given.size());
+    for (std::size_t row = 0; row < given.size(); ++row)
+      ASSERT_EQ(fields_of(decoded.saved[row]), fields_of(given[order[row]])) << round;
     for (std::size_t row = 0; row < given.size(); ++row) {
       Record kept = table.record(row);
       kept.flags ^= came_before_due;
