@@ -24,7 +24,8 @@ class RoughPath : public testing::TestWithParam<int> {
     if (seq > 1 && one_in(60)) return;
     times[seq] = *reading.time;
     for (int copies = one_in(20) ? 2 : 1; copies > 0; --copies)
-      path.emplace(*reading.time + (seq > 1 ? 1us * static_cast<int>(random() % 12'000) : 0us), reading);
+      path.emplace(*reading.time + (seq > 1 ? 1us * static_cast<int>(random() % 12'000) : 0us),
+                   reading);
   }
 
   void run() {
