@@ -1,8 +1,6 @@
 // The functions that give records.
 #include <sched.h>
 
-#include <atomic>
-#include <future>
 #include <set>
 
 #include "base/glob.h"
@@ -10,7 +8,7 @@
 #include "freezeframe/grid.h"
 #include "frontend/lost_notice.h"
 #include "table_read.h"
-#include "tables/record_table.h"
+#include "tables/range_rows.h"
 #include "web/read_arguments.h"
 
 namespace freezeframe::sql {
@@ -22,81 +20,7 @@ using tables::Rows;
 
 constexpr int threads_max = 8;
 
-// So that a thread whose part of the span is sparse goes on to another.
-constexpr std::int64_t parts_per_thread = 2;
-
-// A range with fewer records is not worth sharing out.
-constexpr std::size_t lead_records = 1 << 15;
-
 using ReadRecords = std::function<Result<>(const ReadOptions&, const RecordTable&, const Give&)>;
-
-// A span may begin long before its records do. So the first of them are read alone, and only what
-// is left, up to the last record, is cut into equal parts.
-class ParallelRange {
- public:
-  ParallelRange(Reader& reader, const ReadOptions& options, const RecordTable& table,
-                const Give& give)
-      : reader_(reader), options_(options), table_(table), give_(give) {}
-
-  Result<> read(Instant from, Instant to) {
-    from = TRY(read_lead(from, to));
-    if (from == to) return {};
-    const Picture last = TRY(reader_.at(to, options_));
-    const Instant end =
-        last.records->empty() ? to : std::max(from, std::ranges::max(last.records->stamp));
-    const unsigned threads = threads_to_read();
-    const std::int64_t parts = threads * parts_per_thread;
-    const auto start_of = [&](std::int64_t part) {
-      return part == parts ? to : from + (end - from) / parts * part;
-    };
-    std::atomic<std::int64_t> next = 0;
-    const auto work = [&]() -> Result<> {
-      for (std::int64_t part = next++; part < parts; part = next++) {
-        Result<> read = read_part(start_of(part), start_of(part + 1));
-        if (!read) next = parts;
-        TRY(std::move(read));
-      }
-      return {};
-    };
-    std::vector<std::future<Result<>>> workers(threads);
-    for (auto& worker : workers) worker = std::async(std::launch::async, work);
-    for (auto& worker : workers) TRY(worker.get());
-    return {};
-  }
-
- private:
-  // Gives the instant up to which it has read every record.
-  Result<Instant> read_lead(Instant from, Instant to) {
-    Rows rows(table_.specs().size());
-    std::size_t count = 0;
-    Instant reached = to;
-    const Result<> read = reader_.range(from, to, options_, [&](const Records& page) -> Result<> {
-      count += page.size();
-      if (count < lead_records || page.empty() || page.stamp.front() == page.stamp.back())
-        return table_.stream({page}, rows, give_);
-      const std::size_t end =
-          std::ranges::lower_bound(page.stamp, page.stamp.back()) - page.stamp.begin();
-      TRY(table_.stream({page, 0, end}, rows, give_));
-      reached = page.stamp.back() - Duration(1);
-      return fail(ErrorCode::failed, "that is enough");
-    });
-    if (reached == to) TRY(read);
-    TRY(give_(rows));
-    return reached;
-  }
-
-  Result<> read_part(Instant from, Instant to) {
-    Rows rows(table_.specs().size());
-    TRY(reader_.range(from, to, options_,
-                      [&](const Records& page) { return table_.stream({page}, rows, give_); }));
-    return give_(rows);
-  }
-
-  Reader& reader_;
-  const ReadOptions& options_;
-  const RecordTable& table_;
-  const Give& give_;
-};
 
 // A read leaves out a sensor that has none of its channels, and the rows of a table must not depend
 // on which columns are used. So such a sensor adds one of its own. Empty if all must be read.
@@ -166,9 +90,12 @@ Result<TableRead> read_range(Use use) {
   const std::optional<Duration> step = TRY(parse_step(use.named.take("every")));
   const auto read = [use, step](const ReadOptions& options, const RecordTable& table,
                                 const Give& give) -> Result<> {
-    if (!step)
-      return ParallelRange(*use.reader, options, table, give)
-          .read(use.instants[0], use.instants[1]);
+    if (!step) {
+      TRY(tables::stream_rows(
+          {*use.reader, use.instants[0], use.instants[1], options, RangeOrder::stored}, table,
+          {tables::rows_in_a_batch(table.specs())}, give));
+      return {};
+    }
     Rows rows(table.specs().size());
     TRY(pictures_every(*use.reader, use.instants[0], use.instants[1], *step, options,
                        [&](const Picture& each) {

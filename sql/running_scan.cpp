@@ -5,8 +5,8 @@
 namespace freezeframe::sql {
 namespace {
 
-// Of one or two megabytes each.
-constexpr std::size_t batches_ready_max = 16;
+// Of up to 32 MB each.
+constexpr std::size_t batches_ready_max = 4;
 
 }  // namespace
 

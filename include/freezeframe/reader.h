@@ -94,6 +94,11 @@ struct ReadOptions {
   bool is_with_late() const { return with_late || revision; }
 };
 
+enum class RangeOrder : std::uint8_t {
+  time,    // By stamp, and then by key.
+  stored,  // The quickest. Only each sensor's records are in order, and two reads may differ.
+};
+
 // The latest record of each sensor that has one stamped at or before `at`, but for those whose
 // `pictured_until` has passed.
 struct Picture {
@@ -237,11 +242,12 @@ class Reader {
 
   Result<Picture> at(Instant at, const ReadOptions& options = {});
 
-  // Gives `each` the records stamped in (from, to], ordered by stamp and then by key, a page at a
-  // time, on this thread and in bounded memory. No page comes until `to` is stable. An error from
-  // `each` ends the read, and is returned.
+  // Gives `each` the records stamped in (from, to], a page at a time, on this thread and in bounded
+  // memory. A long one is decoded on further threads. No page comes until `to` is stable. An error
+  // from `each` ends the read, and is returned.
   Result<> range(Instant from, Instant to, const ReadOptions& options,
-                 const std::function<Result<>(const Records&)>& each);
+                 const std::function<Result<>(const Records&)>& each,
+                 RangeOrder order = RangeOrder::time);
 
   // The same for rejected records, with the reason for each. They are part of no snapshot, so a
   // span need not be stable, and may gain records later. It has all whose verdict came before.

@@ -75,7 +75,7 @@ class RecordTable:
 
     def read_range(
         self, reader: Reader, start: int, end: int, step: int | None, options: ReadOptions,
-        rows: int, each: Callable[[_Buffers], None]
+        as_stored: bool, rows: int | None, each: Callable[[_Buffers], None]
     ) -> None: ...
 
 

@@ -22,9 +22,9 @@ def _texts(ends: Array, joined: bytes) -> Array:
 
 
 class RecordColumns:
-    def __init__(self, native: _native.RecordTable, long: bool) -> None:
+    def __init__(self, native: _native.RecordTable, categorical: bool) -> None:
         self.native = native
-        self._long = long
+        self._categorical = categorical
         self._specs = native.columns()
         self._labels = {name: np.array(native.labels(place), object)
                         for place, (name, kind, _) in enumerate(self._specs) if kind == "label"}
@@ -35,7 +35,8 @@ class RecordColumns:
         columns: dict[str, Column] = {}
         for (name, kind, _), (data, missing, texts) in zip(self._specs, buffers):
             if kind == "label":
-                columns[name] = Labels(as_array(data, np.int32), self._labels[name], self._long)
+                codes = as_array(data, np.int32)
+                columns[name] = Labels(codes, self._labels[name], self._categorical)
                 continue
             values = (_texts(as_array(data, np.uint32), as_array(texts, np.uint8).tobytes())
                       if kind == "text" else as_array(data, kind))

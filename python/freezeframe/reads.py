@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import functools
 import json
-import sys
 import threading
 import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -27,9 +26,9 @@ if TYPE_CHECKING:
 
 _PARQUET_GROUP_ROWS = 1 << 20
 # A small chunk is converted while the nodes read the next page. But each converts every name.
-_ARROW_CHUNK_ROWS_MIN = 1 << 17
+_ARROW_CHUNK_ROWS_MIN = 1 << 18
 _ARROW_CHUNK_ROWS_PER_SENSOR = 32
-_ARROW_CHUNK_ROWS_MAX = 1 << 21  # Their sensors' names must fit in 2 GiB.
+_ARROW_CHUNK_ROWS_MAX = 1 << 20  # The sensors' names of twice as many must fit in 2 GiB.
 _CHUNK_CELLS_MAX = 1 << 25
 _COLUMNS_PER_CHANNEL_MAX = 50
 
@@ -205,7 +204,7 @@ class Subscription:
 
 
 class Range(SpanAnswer):
-    """Every record in a span that is stable, by stamp. It is read each time it is converted.
+    """Every record in a span that is stable. It is read each time it is converted.
 
     Its columns are sensor, stamp, time and flags, and then the channels. With a step, it has the
     rows of a picture for each, after a column `at`.
@@ -213,7 +212,8 @@ class Range(SpanAnswer):
 
     def __init__(
         self, source: Source, span: tuple[int, int], options: _native.ReadOptions,
-        present: tuple[list[str], dict[str, str]] | None, step: int | None, long: bool
+        present: tuple[list[str], dict[str, str]] | None, step: int | None, long: bool,
+        as_stored: bool
     ) -> None:
         """`present` has the globs and tags, if they go by names that may change."""
         self._source = source
@@ -221,10 +221,11 @@ class Range(SpanAnswer):
         self._answers(source, span, options)
         self._catalog, selected = source.catalog_at(span[1], options)
         self._step = step
+        self._as_stored = as_stored
         self._sensor_count = len(selected)
         kind = _native.RecordKind.range if step is None else _native.RecordKind.pictures
         table = _native.RecordTable(self._catalog.dataset, selected, kind, long)
-        self._table = RecordColumns(table, long)
+        self._table = RecordColumns(table, long or as_stored)
         widths = [len(self._catalog.units[each]) for each in self._catalog.schemas_among(selected)]
         self._is_mostly_empty = (
             len(self._table.units) > _COLUMNS_PER_CHANNEL_MAX * max([1, *widths]))
@@ -232,7 +233,7 @@ class Range(SpanAnswer):
         # An empty span shows now, not at the first conversion, whether the start has expired.
         # The names may have been others then, and no sensor may have had those channels yet.
         probe = options.with_sensors(selected).without_channels()
-        table.read_range(source.reader, span[0], span[0], None, probe, 1, lambda _: None)
+        table.read_range(source.reader, span[0], span[0], None, probe, False, 1, lambda _: None)
         source.warn_of_span(span, self._options)
         if source.warns and step is not None and step > 0:
             warn_of([_native.lost_notice_of_pictures(source.reader, *span, step, self._options)])
@@ -242,19 +243,21 @@ class Range(SpanAnswer):
         """Those that `gaps` would list. None if that could not be found out within a second."""
         return self._source.reader.sensors_with_gaps(*self._span, self._options)
 
-    def _read_chunks(self, each: Callable[[Table], object], rows: int, writable: bool) -> None:
+    def _read_chunks(
+        self, each: Callable[[Table], object], rows: int | None, writable: bool
+    ) -> None:
         def convert(buffers: Buffers) -> None:
             each(Table(self._table.of(buffers, writable), self._table.units))
 
         self._table.native.read_range(self._source.reader, *self._span, self._step, self._options,
-                                      rows, convert)
+                                      self._as_stored, rows, convert)
 
     def _load(self, writable: bool) -> Table:
         if self._is_mostly_empty:
             warnings.warn(f"these sensors have {len(self._table.units)} columns between them, so "
                           "the table is nearly empty: give long=True or aliases", stacklevel=3)
         chunks: list[Table] = []
-        self._read_chunks(chunks.append, sys.maxsize, writable)
+        self._read_chunks(chunks.append, None, writable)
         return chunks[0]
 
     def for_each_chunk(self, each: Callable[[Table], object], rows: int = 1 << 18) -> None:

@@ -175,12 +175,17 @@ class Store:
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
         derive: Derive = (), classes: Classes = (),
         with_late: bool | None = None, revision: Instant | None = None,
-        aliases: Derive = (), long: bool = False, every: Duration | None = None
+        aliases: Derive = (), long: bool = False, every: Duration | None = None,
+        order: str = "time"
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`.
 
-        With `every`, it has the picture at each multiple of that instead.
+        With `every`, it has the picture at each multiple of that instead. `order="stored"` is
+        quicker than "time": it keeps only each sensor's records in order, and gives pandas and
+        Arrow the sensors as categories.
         """
+        if order not in ("time", "stored"):
+            raise Invalid(f"the order must be 'time' or 'stored', and not {order!r}")
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
@@ -190,7 +195,7 @@ class Store:
         by_present_names = current_names and (_globs(sensors) or tags)
         return Range(source, span, options,
                      (_globs(sensors), dict(tags or {})) if by_present_names else None,
-                     _step(every), long)
+                     _step(every), long, order == "stored")
 
     @_following_the_name
     def summary(

@@ -106,8 +106,13 @@ def _for_arrow(column: Column) -> pyarrow.Array:
         return pyarrow.array(_decoded(values), pyarrow.string(), mask=mask)
     if values.dtype.kind == "V":
         return pyarrow.array(values.astype(object), pyarrow.binary(values.itemsize), mask=mask)
-    kind = pyarrow.timestamp("ns", "UTC") if values.dtype.kind == "M" else None
-    return pyarrow.array(np.ascontiguousarray(values), kind, mask=mask)
+    values = np.ascontiguousarray(values)
+    if values.dtype.kind != "M":
+        return pyarrow.array(values, mask=mask)
+    # Arrow's own search for NaT takes longer than the read did.
+    nanos, kind = values.view("i8"), pyarrow.timestamp("ns", "UTC")
+    has_nat = len(nanos) > 0 and nanos.min() == np.iinfo("i8").min
+    return pyarrow.array(values if has_nat else nanos, kind, mask=mask)
 
 
 @contextlib.contextmanager

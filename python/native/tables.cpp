@@ -1,7 +1,8 @@
 // Records as columns, for columns.py.
 #include "binding.h"
 #include "freezeframe/grid.h"
-#include "tables/record_table.h"
+#include "runtime/clock.h"
+#include "tables/range_rows.h"
 
 namespace freezeframe::python {
 namespace {
@@ -43,31 +44,48 @@ auto buffers_of(const RecordTable& table, const tables::PagePart& page) {
   return take_buffers(rows);
 }
 
-// Gives `each` at least `rows_min` rows at a time, and then the rest, even if that is none.
+// Asking Python takes its lock, which is too slow to do for each page.
+std::function<void()> signal_checks() {
+  static constexpr Duration check_every = 20ms;
+  return [due = steady_now() + check_every]() mutable {
+    if (steady_now() < due) return;
+    check_signals();
+    due = steady_now() + check_every;
+  };
+}
+
+// Gives `each` about `rows_wanted` rows at a time, or else all at once. It is called at least once.
 void read_range(const RecordTable& table, Reader& reader, std::int64_t from, std::int64_t to,
-                std::optional<std::int64_t> step, const ReadOptions& options, std::size_t rows_min,
-                const py::function& each) {
-  constexpr std::size_t pages_between_checks = 256;
+                std::optional<std::int64_t> step, const ReadOptions& options, bool as_stored,
+                std::optional<std::size_t> rows_wanted, const py::function& each) {
+  const tables::RangeRead read{reader, instant(from), instant(to), options,
+                               as_stored ? RangeOrder::stored : RangeOrder::time};
+  const std::function<void()> check = signal_checks();
   Rows rows(table.specs().size());
-  std::size_t pages = 0;
-  const auto add = [&](const tables::PagePart& page) -> Result<> {
-    TRY(table.append(page, rows));
-    if (++pages % pages_between_checks == 0) check_signals();
-    if (rows.count >= rows_min) {
-      const py::gil_scoped_acquire held;
-      each(take_buffers(rows));
-    }
+  bool has_given = false;
+  const auto give = [&](Rows& batch) -> Result<> {
+    const py::gil_scoped_acquire held;
+    each(take_buffers(batch));
+    has_given = true;
     return {};
   };
-  without_gil([&] {
-    if (!step)
-      return reader.range(instant(from), instant(to), options,
-                          [&](const Records& page) { return add({page}); });
-    return pictures_every(
-        reader, instant(from), instant(to), Duration(*step), options,
-        [&](const Picture& one) { return add({.records = *one.records, .at = one.at}); });
+  const auto add_picture = [&](const Picture& one) -> Result<> {
+    TRY(table.append({.records = *one.records, .at = one.at}, rows));
+    check();
+    return rows.count >= rows_wanted.value_or(SIZE_MAX) ? give(rows) : Result<>();
+  };
+  without_gil([&]() -> Result<> {
+    if (step)
+      return pictures_every(reader, read.from, read.to, Duration(*step), options, add_picture);
+    if (!rows_wanted) {
+      rows = TRY(tables::load_rows(read, table, check));
+      return {};
+    }
+    const std::size_t least = std::clamp<std::size_t>(*rows_wanted, 1, SIZE_MAX / 2);
+    TRY(tables::stream_rows(read, table, {least, 2 * least}, give, check));
+    return {};
   });
-  each(take_buffers(rows));
+  if (rows.count > 0 || !has_given) each(take_buffers(rows));
 }
 
 auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options,

@@ -155,7 +155,11 @@ void Analyst::read_picture(const PictureQuery& query, const reads::ReadTerms& te
 }
 
 void Analyst::read_range(const RangeQuery& query, const reads::ReadTerms& terms) {
-  const auto scan = reads::Scan::start(reader_.gatherer(), query, [terms] { return terms; });
+  // So small that a block takes several pages, and a page several windows.
+  RangeQuery asked = query;
+  asked.run_bytes_max = 2000;
+  const auto scan = reads::Scan::start(reader_.gatherer(), asked, [terms] { return terms; },
+                                       {.window_records_max = 40});
   const bool must_fail = is_lost(query.from, query.to);
   scan->collect([=, this](const Result<Records>& range) {
     if (!range) return check_refusal(query.from, query.to, terms, range.error());

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "client/scan_threads.h"
 #include "client/timing.h"
 #include "reader/units.h"
 #include "runtime/clock.h"
@@ -284,9 +285,10 @@ std::future<Result<Parts>> DatasetReads::gather(Query query, const ReadTerms& te
   return launch<Parts>([&](auto done) { gather(std::move(query), terms, done); });
 }
 
-std::shared_ptr<Scan> DatasetReads::scan(Query query, const ReadOptions& options) {
-  return Scan::start(gatherer, std::move(query),
-                     [pace = pace_of(options)] { return terms_of(pace); });
+std::shared_ptr<Scan> DatasetReads::scan(Query query, const ReadOptions& options,
+                                         ScanManner manner) {
+  return Scan::start(
+      gatherer, std::move(query), [pace = pace_of(options)] { return terms_of(pace); }, manner);
 }
 
 std::future<Result<Answer>> DatasetReads::ask(const Question& question,
@@ -322,21 +324,14 @@ Result<> DatasetReads::find_stretches(GapFinder& finder, const ReadOptions& opti
 
 Result<> DatasetReads::stream(Scan& scan, Instant at,
                               const std::function<Result<>(const Scan::Page&)>& each) {
-  Scan::Page page;
-  for (;;) {
-    const auto woken = std::make_shared<std::promise<void>>();
-    Result<Scan::Step> step = scan.next(page, [woken] { woken->set_value(); });
-    if (!step) return fail(explain(std::move(step.error()), at));
-    if (*step == Scan::Step::done) return {};
-    if (*step == Scan::Step::page) TRY(each(page));
-    if (*step == Scan::Step::waiting) woken->get_future().wait();
-  }
+  return work_through(*this, scan, at, [&] { return work_for_pages(each); });
 }
 
 Result<> DatasetReads::read_range(RangeQuery query, const ReadOptions& options,
-                                  const std::function<Result<>(const Records&)>& each) {
+                                  const std::function<Result<>(const Records&)>& each,
+                                  RangeOrder order) {
   const Instant to = query.to;
-  return stream(*scan(std::move(query), options), to,
+  return stream(*scan(std::move(query), options, {order}), to,
                 [&](const Scan::Page& page) { return each(page.records); });
 }
 

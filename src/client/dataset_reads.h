@@ -123,7 +123,7 @@ class DatasetReads {
 
   void gather(Query query, const ReadTerms& terms, Done<Parts> done);
   std::future<Result<Parts>> gather(Query query, const ReadTerms& terms);
-  std::shared_ptr<Scan> scan(Query query, const ReadOptions& options);
+  std::shared_ptr<Scan> scan(Query query, const ReadOptions& options, ScanManner manner = {});
 
   // For a further page of one group.
   std::future<Result<Answer>> ask(const Question& question, const ReadOptions& options);
@@ -133,7 +133,8 @@ class DatasetReads {
   Result<> find_stretches(GapFinder& finder, const ReadOptions& options, Uptime deadline);
   Result<> stream(Scan& scan, Instant at, const std::function<Result<>(const Scan::Page&)>& each);
   Result<> read_range(RangeQuery query, const ReadOptions& options,
-                      const std::function<Result<>(const Records&)>& each);
+                      const std::function<Result<>(const Records&)>& each,
+                      RangeOrder order = RangeOrder::time);
 
   ReaderLoops loops{[this] { refresh(); }};
   Gatherer gatherer{loops};

@@ -199,7 +199,7 @@ Result<Picture> Reader::at(Instant at, const ReadOptions& options) {
 }
 
 Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
-                       const std::function<Result<>(const Records&)>& each) {
+                       const std::function<Result<>(const Records&)>& each, RangeOrder order) {
   TRY(check_span(from, to));
   const ReadOptions pinned = TRY(with_revision(to, options));
   if (!options.derive.empty()) {
@@ -207,8 +207,9 @@ Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
         TRY(impl_->derived.derivation_of(TRY(impl_->choose(to, pinned)), pinned));
     return impl_->derived.read_range(derivation, derivation->sensors, from, to, pinned, each);
   }
-  return impl_->read_range(TRY(impl_->cover(to, pinned)).range(from, to), pinned,
-                           [&](const Records& page) { return impl_->show(page, options, each); });
+  return impl_->read_range(
+      TRY(impl_->cover(to, pinned)).range(from, to), pinned,
+      [&](const Records& page) { return impl_->show(page, options, each); }, order);
 }
 
 Result<ReadOptions> Reader::with_revision(Instant to, const ReadOptions& options) {

@@ -1,10 +1,11 @@
 #include "frontend/answer_output.h"
 
 #include "base/fail.h"
+#include "client/read_options.h"
 #include "freezeframe/grid.h"
 #include "tables/answer_tables.h"
 #include "tables/arrow_stream.h"
-#include "tables/record_table.h"
+#include "tables/range_rows.h"
 #include "text/event_printer.h"
 #include "text/gap_printer.h"
 #include "text/ranking_printer.h"
@@ -111,13 +112,25 @@ Result<> AnswerOutput::picture(const Picture& picture) const {
   return output.finish();
 }
 
-Result<std::size_t> AnswerOutput::range(Instant from, Instant to) const {
+Result<std::size_t> AnswerOutput::range(Instant from, Instant to, RangeOrder order) const {
+  if (is_arrow) {
+    TRY(reads::check_span(from, to));
+    const ReadOptions pinned = TRY(reader.with_revision(to, options));
+    const tables::RecordTable table(TRY(reader.catalog_at(to, pinned)), RecordKind::range, is_long);
+    ArrowStream stream(table.specs(), write);
+    const std::size_t count = TRY(tables::stream_rows(
+        {reader, from, to, pinned, order}, table, {tables::rows_in_a_batch(table.specs())},
+        [&](const tables::Rows& rows) { return stream.write(rows); }));
+    TRY(stream.finish());
+    return count;
+  }
   RecordOutput output(*this, RecordKind::range, [&] { return reader.catalog_at(to, options); });
   std::size_t count = 0;
-  TRY(reader.range(from, to, options, [&](const Records& records) {
+  const auto add = [&](const Records& records) {
     count += records.size();
     return output.add({records});
-  }));
+  };
+  TRY(reader.range(from, to, options, add, order));
   TRY(output.finish());
   return count;
 }

@@ -17,7 +17,7 @@ struct AnswerOutput {
   Result<> picture(const Picture& picture) const;
 
   // These give the number of records, pictures or events.
-  Result<std::size_t> range(Instant from, Instant to) const;
+  Result<std::size_t> range(Instant from, Instant to, RangeOrder order) const;
   Result<std::size_t> pictures(Instant from, Instant to, Duration step) const;
   Result<std::size_t> events(Instant from, Instant to,
                              const std::vector<std::string>& conditions) const;

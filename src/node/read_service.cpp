@@ -377,7 +377,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     const bool with_late_view = revision_of(read.query).has_value();
     auto done = [this, span, with_late_view, job, bytes, may_compress, labels, omissions, first,
                  lost = context_.replica.current()->settings.lost, shareable = std::move(shareable),
-                 beside = std::move(beside),
+                 beside = std::move(beside), is_piece = scan != nullptr && scan->is_piece,
                  reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       running_bytes_ -= bytes;
@@ -403,7 +403,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
         page->until_record = std::move(beside.until_record);
         page->absences_unknown = std::move(beside.absences_unknown);
         page->expired = std::move(beside.expired);
-        turns_.on_page_sent(job.first.peer, !page->next, now_);
+        turns_.on_page_sent(job.first.peer, !page->next && !is_piece, now_);
       }
       reply.answer = std::move(*answer);
       send(job.first.peer, std::move(reply));

@@ -4,6 +4,7 @@
 #include "history/reading/page.h"
 #include "query/changes.h"
 #include "query/late_view.h"
+#include "query/run_pages.h"
 #include "query/stretches.h"
 #include "wire/records_encoding.h"
 
@@ -328,7 +329,12 @@ bool picks_as_it_reads(const Sources& sources, const RangeQuery& query) {
 }
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuery& query) {
-  if (picks_as_it_reads(sources, query)) return TRY(range_from_tree(sources, reader, query));
+  if (picks_as_it_reads(sources, query)) {
+    std::optional<RangeAnswer> runs;
+    if (query.run_bytes_max > 0 && start_of(query) < query.to && reader.may_block())
+      runs = TRY(run_page(sources.tree, query));
+    return runs ? std::move(*runs) : TRY(range_from_tree(sources, reader, query));
+  }
   if (query.revision) return answer_with_late(sources, reader, query);
   if (!query.steps.empty() && query.sensors) return TRY(stretches_in(sources, reader, query));
   return TRY(saved_page(sources, reader, query, {}));

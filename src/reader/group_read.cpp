@@ -43,7 +43,7 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   const auto found = std::ranges::find(legs_, from, &Leg::node);
   if (found == legs_.end() || found->state == Leg::State::idle) return;
   Leg& leg = *found;
-  if (!leg.provisional() && !leg.alone && leg.silent_since != never) {
+  if (!leg.provisional() && !leg.alone && !terms_.first_choice && leg.silent_since != never) {
     link_.note_round_trip(now.steady - leg.silent_since);
   }
   leg.silent_since = never;
@@ -122,7 +122,7 @@ bool GroupRead::on_disconnect(NodeId node) {
 std::optional<Result<Answer>> GroupRead::advance(Now now) {
   if (!outcome_ && unconfirmed_) confirm(now);
   if (outcome_) {
-    if (*outcome_ && !terms_.replica) note_winner((*outcome_)->from);
+    if (*outcome_ && !terms_.replica && !terms_.first_choice) note_winner((*outcome_)->from);
     if (*outcome_ && is_live()) link_.note_lag(now.steady - answerable_at_);
     return std::move(outcome_);
   }
@@ -477,7 +477,8 @@ int GroupRead::promise_of(const Leg& leg, Now now) {
   if (leg.state == Leg::State::parked) return promise_needed / 2;
   if (leg.state == Leg::State::working) return promise_needed;
   if (leg.silent_since == never) return 0;
-  const bool overdue = reached(leg.silent_since + link_.hedge_delay() + leeway_, now);
+  const Duration delay = terms_.first_choice ? timing::hedge_delay_max : link_.hedge_delay();
+  const bool overdue = reached(leg.silent_since + delay + leeway_, now);
   hedged_ |= overdue;
   return overdue ? 0 : promise_needed;
 }
@@ -485,7 +486,7 @@ int GroupRead::promise_of(const Leg& leg, Now now) {
 // A replica that has just replied is known to be running. One that was asked and has not is the
 // likely straggler.
 GroupRead::Leg* GroupRead::best_unasked() {
-  const NodeId favourite = link_.favourite();
+  const NodeId favourite = terms_.first_choice.value_or(link_.favourite());
   const auto merit = [&](const Leg& leg) {
     return std::tuple(leg.state == Leg::State::replied, !leg.refusal, leg.silent_since == never,
                       link_.is_member(leg.node), leg.node == favourite);

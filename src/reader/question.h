@@ -30,6 +30,9 @@ struct ReadTerms {
   bool collected = false;  // The group has answered this reader before, by way of a collector.
   bool relayed = false;    // By a collector, whose clock is as likely to be wrong as the nodes'.
   Classes classes;
+  // For one of several large answers that are on their way together: the replica to ask first. It
+  // is given longer, since its first word waits behind those.
+  std::optional<NodeId> first_choice;
 };
 
 }  // namespace freezeframe::reads

@@ -1,64 +1,51 @@
 #include "reader/scan.h"
 
-#include <numeric>
+#include <set>
 
 #include "base/check.h"
 #include "base/fail.h"
-#include "wire/records_encoding.h"
 
 namespace freezeframe::reads {
 namespace {
 
-// Each group has one page being merged and the next on its way. At 31 bytes a Tidewater record,
-// that is 100 MB for 100 groups. With smaller pages a node decodes each slice of a block many
-// times. A reader's scans share this, and each reaches its part only by using smaller pages first.
+// What a reader's scans may have on its way or waiting, between them. Of records, at 31 bytes for
+// one of Tidewater's, that is 50 MB. Of runs, a third must fit the queue of one connection.
 constexpr std::size_t records_in_all_pages = 3 << 19;
-constexpr std::size_t page_records_min = 1 << 10;
-constexpr std::size_t page_growth = 2;
+constexpr std::size_t run_bytes_in_all_pages = 40 << 20;
 
-// A merged page fits the second-level cache.
-constexpr std::size_t merged_records_max = 1 << 12;
-constexpr std::size_t merged_values_max = 1 << 20;
+// The first pages are small, since every one of them must come before any record is given.
+constexpr std::uint32_t first_page_records = 1 << 12;
+
+// A block of the usual size fits.
+constexpr std::uint32_t run_page_bytes = 6 << 20;
 
 // What `collect` may hold: 1.3 GB of Tidewater's records.
 constexpr std::size_t collected_records_max = 1 << 24;
 constexpr std::size_t collected_values_max = 1 << 30;
 
-RangeQuery& range_of(Query& query) {
-  auto* late = std::get_if<LateQuery>(&query);
-  return late != nullptr ? late->range : std::get<RangeQuery>(query);
-}
-
-RangePosition position_of(const PackedRecords& records, std::size_t row) {
-  return {records.stamp(row), records.key(row)};
-}
-
-// The end of the rows from `first` on, before `last`, that come before `limit`. The first does.
-// Each step of a search misses the cache five times, so the length of the last run is tried first.
-std::uint32_t run_end(const PackedRecords& records, std::uint32_t first, std::uint32_t last,
-                      const RangePosition& limit, std::uint32_t likely) {
-  if (likely > 1 && first + likely < last && position_of(records, first + likely - 1) < limit) {
-    first += likely - 1;
+// Those that may have one sensor's records between them.
+std::set<GroupId> groups_that_share_sensors(const Parts& parts) {
+  std::set<GroupId> groups;
+  for (const auto& [question, answer] : parts) {
+    for (const MovedSensor& move : answer.content.moves) {
+      // A sensor's late records may be in any group that it was ever in.
+      const bool has_left = !revision_of(question.query) && move.last != beginning_of_time &&
+                            std::max(move.after, move.last) <= range_of(question.query).from;
+      if (!has_left) groups.insert({question.group, move.group});
+    }
   }
-  std::uint32_t step = 1;
-  while (first + step < last && position_of(records, first + step) < limit) {
-    first += std::exchange(step, 2 * step);
-  }
-  for (last = std::min(last, first + step); first + 1 < last;) {
-    const std::uint32_t middle = std::midpoint(first, last);
-    (position_of(records, middle) < limit ? first : last) = middle;
-  }
-  return last;
+  return groups;
 }
 
 }  // namespace
 
-std::shared_ptr<Scan> Scan::start(Gatherer& gatherer, Query query,
-                                  std::function<ReadTerms()> renew) {
+std::shared_ptr<Scan> Scan::start(Gatherer& gatherer, Query query, std::function<ReadTerms()> renew,
+                                  ScanManner manner) {
   const ReadTerms terms = renew();
-  auto scan = std::make_shared<Scan>(gatherer, std::move(renew));
-  // The first pages are small, since every one of them must come before any record is given.
-  range_of(query).records_max = 4 * page_records_min;
+  auto scan = std::make_shared<Scan>(gatherer, std::move(renew), manner);
+  range_of(query).records_max = first_page_records;
+  if (auto* range = std::get_if<RangeQuery>(&query); range != nullptr && range->run_bytes_max == 0)
+    range->run_bytes_max = run_page_bytes;
   gatherer.gather(std::move(query), terms, scan);
   return scan;
 }
@@ -68,65 +55,49 @@ void Scan::leave_out(std::span<const SensorId> others) {
   for (const SensorId sensor : others) left_out_[raw(sensor)] = true;
 }
 
-// Only the pages from around a change of class have such records.
-Result<> Scan::drop_left_out(Arrived& page) const {
-  const auto is_kept = [&](std::uint32_t row) {
-    const std::size_t sensor = raw(page.records.key(row).sensor);
-    return sensor >= left_out_.size() || !left_out_[sensor];
-  };
-  std::uint32_t row = 0;
-  while (row < page.records.size() && is_kept(row)) ++row;
-  if (row == page.records.size()) return {};
-  std::vector<std::uint32_t> rows;
-  std::vector<Verdict> reasons;
-  for (row = 0; row < page.records.size(); ++row) {
-    if (!is_kept(row)) continue;
-    rows.push_back(row);
-    if (!page.reasons.empty()) reasons.push_back(page.reasons[row]);
-  }
-  Records all;
-  if (!decode_records(page.bytes.span(), all))
-    return fail(ErrorCode::failed, "a node sent a malformed page");
-  Records kept;
-  kept.append(all, rows);
-  page = {SharedBytes(encoded(kept)), {}, std::move(reasons)};
-  CHECK(page.records.parse(page.bytes.span()), "records parse as they were encoded");
-  return {};
-}
-
 void Scan::begin(const Parts& parts) {
   const std::lock_guard lock(mutex_);
   feeds_.clear();
-  for (const Part& part : parts) feeds_.push_back({part.question});
+  for (const Part& part : parts) feeds_.emplace_back(part.question);
 }
 
 Result<> Scan::take(std::size_t part, const Answer& answer) {
   std::unique_lock lock(mutex_);
-  Feed& feed = feeds_[part];
-  const bool late = std::holds_alternative<LateQuery>(feed.question.query);
+  const ScanFeed::Request request = feeds_[part].first_request();
   lock.unlock();
-  Arrived page;
-  const auto* range = std::get_if<RangeAnswer>(&answer.content.body);
-  if (range == nullptr || !page.records.parse(range->records.span()) ||
-      range->reasons.size() != (late ? page.records.size() : 0)) {
-    return malformed(answer);
-  }
-  page.bytes = range->records;
-  page.reasons = range->reasons;
-  if (!left_out_.empty()) TRY(drop_left_out(page));
-  lock.lock();
-  RangeQuery& asked = range_of(feed.question.query);
-  if (page.records.size() > 0) feed.ready = std::move(page);
-  asked.after = range->next;
-  feed.more = range->next.has_value();
-  feed.asking = false;
+  return accept(part, request, answer);
+}
+
+Result<> Scan::accept(std::size_t feed, const ScanFeed::Request& request, const Answer& answer) {
+  auto page = check_page(request.question, answer, feeds_[feed].plan(), left_out_);
+  if (!page && page.error().code != ErrorCode::damaged) return fail(std::move(page.error()));
+  const std::lock_guard lock(mutex_);
+  page ? feeds_[feed].on_page(request.piece, answer, std::move(*page))
+       : feeds_[feed].on_damaged(request.piece, answer.from);
   return {};
+}
+
+void Scan::form_lanes(const Parts& parts) {
+  const bool by_time = manner_.order == RangeOrder::time;
+  const std::set<GroupId> sharing =
+      by_time ? std::set<GroupId>() : groups_that_share_sensors(parts);
+  std::vector<std::size_t> merged;
+  for (std::size_t feed = 0; feed < parts.size(); ++feed) {
+    if (by_time || sharing.contains(parts[feed].question.group)) {
+      merged.push_back(feed);
+    } else {
+      lanes_.push_back({{feed}, {1, manner_.window_records_max, false}});
+    }
+  }
+  if (!merged.empty())
+    lanes_.push_back({merged, {merged.size(), manner_.window_records_max, true}});
 }
 
 void Scan::finish(Result<Parts> parts) {
   std::unique_lock lock(mutex_);
   std::vector<Asker::Task> tasks;
   if (parts) {
+    form_lanes(*parts);
     started_ = true;
     for (std::size_t feed = 0; feed < feeds_.size(); ++feed) top_up(feed, tasks);
   } else {
@@ -135,8 +106,9 @@ void Scan::finish(Result<Parts> parts) {
   proceed(lock, std::move(tasks));
 }
 
-void Scan::on_page(std::size_t feed, const Result<Answer>& answer) {
-  const Result<> taken = answer ? take(feed, *answer) : fail(answer.error());
+void Scan::on_page(std::size_t feed, const ScanFeed::Request& request,
+                   const Result<Answer>& answer) {
+  const Result<> taken = answer ? accept(feed, request, *answer) : fail(answer.error());
   std::unique_lock lock(mutex_);
   std::vector<Asker::Task> tasks;
   if (taken) {
@@ -148,19 +120,20 @@ void Scan::on_page(std::size_t feed, const Result<Answer>& answer) {
 }
 
 void Scan::top_up(std::size_t feed, std::vector<Asker::Task>& tasks) {
-  Feed& from = feeds_[feed];
-  if (error_ || !from.more || from.asking || from.ready) return;
-  from.asking = true;
-  const std::size_t scans = std::max(ticket_.use_count() - 1, 1L);
-  std::uint32_t& records_max = range_of(from.question.query).records_max;
-  records_max =
-      std::clamp(std::min(records_in_all_pages / scans / feeds_.size(), page_growth * records_max),
-                 page_records_min, std::size_t{page_records_max});
-  // A scan that nobody holds any more stops asking.
-  const auto done = [weak = weak_from_this(), feed](const Result<Answer>& answer) {
-    if (const auto scan = weak.lock()) scan->on_page(feed, answer);
-  };
-  tasks.push_back({from.question, renew_(), done});
+  const std::size_t shares = scans_running() * feeds_.size();
+  const ScanFeed::Allowance allowance{records_in_all_pages / shares,
+                                      run_bytes_in_all_pages / shares};
+  while (!error_) {
+    const std::optional<ScanFeed::Request> request = feeds_[feed].next_request(allowance);
+    if (!request) return;
+    ReadTerms terms = renew_();
+    terms.first_choice = request->source;
+    // A scan that nobody holds any more stops asking.
+    auto done = [weak = weak_from_this(), feed, request = *request](const Result<Answer>& answer) {
+      if (const auto scan = weak.lock()) scan->on_page(feed, request, answer);
+    };
+    tasks.push_back({request->question, std::move(terms), std::move(done)});
+  }
 }
 
 void Scan::proceed(std::unique_lock<std::mutex>& lock, std::vector<Asker::Task> tasks) {
@@ -170,99 +143,55 @@ void Scan::proceed(std::unique_lock<std::mutex>& lock, std::vector<Asker::Task> 
   if (wake) wake();
 }
 
-Result<Scan::Step> Scan::next(Page& out, std::function<void()> wake) {
-  if ((cursors_.empty() || !drained_.empty()) && !TRY(refill(wake))) return Step::waiting;
-  if (heads_.empty()) return Step::done;
-  merge(out);
-  return Step::page;
+// Gives it the pages that it wants. Returns false if one has not come yet.
+bool Scan::fill(Lane& lane, std::vector<Asker::Task>& tasks) {
+  bool is_full = true;
+  for (std::size_t place = 0; place < lane.feeds.size(); ++place) {
+    while (lane.cutter.wants(place)) {
+      std::shared_ptr<const ScanPage> page = feeds_[lane.feeds[place]].take_next();
+      if (!page) break;
+      lane.cutter.add(place, std::move(page));
+      top_up(lane.feeds[place], tasks);
+    }
+    is_full = is_full && !lane.cutter.wants(place);
+  }
+  return is_full;
 }
 
-// Gives every drained cursor its next page. Returns false if one has not come yet.
-Result<bool> Scan::refill(std::function<void()>& wake) {
+// On `page`, the last of the lanes can be cut.
+Result<Scan::Step> Scan::find_lane(std::function<void()>& wake) {
   std::unique_lock lock(mutex_);
   if (error_) return fail(*error_);
-  if (started_ && cursors_.empty()) {
-    cursors_.resize(feeds_.size());
-    drained_.resize(feeds_.size());
-    std::iota(drained_.begin(), drained_.end(), 0);
-  }
+  if (started_ && !lanes_.empty() && lanes_.back().cutter.is_done()) lanes_.pop_back();
+  Step step = started_ && lanes_.empty() ? Step::done : Step::waiting;
   std::vector<Asker::Task> tasks;
-  std::erase_if(drained_, [&](std::uint32_t feed) {
-    if (!feeds_[feed].ready) return !feeds_[feed].more;
-    open_page(feed);
-    top_up(feed, tasks);
-    return true;
-  });
-  const bool ready = started_ && drained_.empty();
-  if (!ready) wake_ = std::move(wake);
+  for (std::size_t left = started_ ? lanes_.size() : 0; left > 0 && step == Step::waiting; --left) {
+    lanes_.push_back(std::move(lanes_.front()));
+    lanes_.pop_front();
+    if (fill(lanes_.back(), tasks)) step = Step::page;
+  }
+  if (step == Step::waiting) wake_ = std::move(wake);
   Dispatcher& dispatcher = dispatcher_;  // Once unlocked, `wake` may run and finish the scan.
   lock.unlock();
   if (!tasks.empty()) dispatcher.dispatch(std::move(tasks));
-  return ready;
+  return step;
 }
 
-void Scan::open_page(std::uint32_t feed) {
-  Cursor& cursor = cursors_[feed];
-  Feed& from = feeds_[feed];
-  cursor.page = std::move(*from.ready);
-  from.ready.reset();
-  cursor.next = {};
-  cursor.layouts.clear();
-  for (const Layout& layout : cursor.page.records.layouts) {
-    cursor.layouts.push_back(layouts_.intern(layout));
-  }
-  heads_.push_back({position_of(cursor.page.records, 0), feed});
-  std::push_heap(heads_.begin(), heads_.end());
+Result<Scan::Step> Scan::next(ScanWindow& out, std::function<void()> wake) {
+  do {
+    if (const Step step = TRY(find_lane(wake)); step != Step::page) return step;
+    out = lanes_.back().cutter.cut();
+  } while (out.parts.empty());
+  return Step::page;
 }
 
-// Merges until `out` is full, or some group's page is used up.
-void Scan::merge(Page& out) {
-  PackedRecords::Place filled;
-  std::size_t rows_max = 0;
-  for (auto head = heads_.begin(); head != heads_.end() && rows_max < merged_records_max; ++head)
-    rows_max += cursors_[head->feed].page.records.size() - cursors_[head->feed].next.row;
-  rows_max = std::min(rows_max, merged_records_max);
-  resize(out.records, {rows_max, out.records.values.size()});
-  out.records.layouts = layouts_.layouts;
-  out.reasons.clear();
-  while (drained_.empty() && filled.row < rows_max && filled.values < merged_values_max) {
-    std::pop_heap(heads_.begin(), heads_.end());
-    Head& head = heads_.back();
-    Cursor& cursor = cursors_[head.feed];
-    const PackedRecords& records = cursor.page.records;
-    const auto first = static_cast<std::uint32_t>(cursor.next.row);
-    auto end = static_cast<std::uint32_t>(std::min(records.size(), first + rows_max - filled.row));
-    if (heads_.size() > 1)
-      end = run_end(records, first, end, heads_.front().position, cursor.last_run);
-    take_rows(cursor, end - first, out, filled);
-    if (end < records.size()) {
-      head.position = position_of(records, end);
-      std::push_heap(heads_.begin(), heads_.end());
-    } else {
-      cursor.page = {};  // Its connection can then use those bytes again.
-      drained_.push_back(head.feed);
-      heads_.pop_back();
-    }
+Result<Scan::Step> Scan::next(Page& out, std::function<void()> wake) {
+  for (ScanWindow window; decoded_.empty(); decoded_ = TRY(decoder_.pages_of(window))) {
+    if (const Step step = TRY(next(window, wake)); step != Step::page) return step;
   }
-  resize(out.records, filled);
-}
-
-void Scan::take_rows(Cursor& cursor, std::uint32_t count, Page& out, PackedRecords::Place& end) {
-  const PackedRecords::Place from = cursor.next;
-  const std::size_t size = cursor.page.records.size_of_values(from.row, count);
-  if (out.records.values.size() < end.values + size) out.records.values.resize(end.values + size);
-  cursor.page.records.unpack(from, count, out.records, end);
-  if (cursor.layouts.size() > 1 || cursor.layouts[0] != 0) {
-    for (std::uint32_t& layout : std::span(out.records.layout).subspan(end.row, count))
-      layout = cursor.layouts[layout];
-  }
-  if (!cursor.page.reasons.empty()) {
-    const auto reasons = std::span(cursor.page.reasons).subspan(from.row, count);
-    out.reasons.insert(out.reasons.end(), reasons.begin(), reasons.end());
-  }
-  cursor.next = {from.row + count, from.values + size};
-  cursor.last_run = count;
-  end = {end.row + count, end.values + size};
+  std::swap(out, decoded_.front());
+  decoded_ = decoded_.subspan(1);
+  return Step::page;
 }
 
 void Scan::collect(std::function<void(Result<Records>)> done) {

@@ -49,12 +49,46 @@ struct Conversion {
   std::size_t size = 0;
 };
 
+// It is not VECTORISED: a fused multiply and add would round otherwise than a picture's values do.
+void scale_counts(Scaler scaler, ChannelType type, const std::uint8_t* counts,
+                  std::span<double> values) {
+  const auto scale = [&]<class Count>(Count) {
+    for (std::size_t i = 0; i < values.size(); ++i)
+      values[i] = scaler.value_of(load<Count>(counts + i * sizeof(Count)));
+  };
+  type == ChannelType::int16 ? scale(std::int16_t{}) : scale(std::int32_t{});
+}
+
 }  // namespace
+
+bool has_counts(const Layout& layout) {
+  return std::ranges::any_of(layout, is_counts, &Field::type);
+}
 
 bool has_counts(const Records& records) {
   return !records.empty() && std::ranges::any_of(records.layouts, [](const Layout& layout) {
-    return std::ranges::any_of(layout, is_counts, &Field::type);
+    return has_counts(layout);
   });
+}
+
+Result<> RunInUnits::convert(DecodedRun& run, const Dataset& stored) {
+  const Sensor* sensor = stored.find(run.columns.sensor);
+  if (sensor == nullptr || sensor->schema->layout != *run.layout)
+    return not_as_stored(run.columns.sensor);
+  layout_ = *run.layout;
+  values_.assign(run.values.begin(), run.values.end());
+  scaled_.resize(std::max(scaled_.size(), layout_.size() * run.count));
+  for (std::size_t place = 0; place < layout_.size(); ++place) {
+    const Channel& channel = sensor->schema->channels[place];
+    if (!channel.is_scaled()) continue;
+    double* const to = &scaled_[place * run.count];
+    scale_counts(Scaler(channel.scaling), channel.field.type, values_[place], {to, run.count});
+    layout_[place] = field_of(ChannelType::float64);
+    values_[place] = reinterpret_cast<const std::uint8_t*>(to);
+  }
+  run.layout = &layout_;
+  run.values = values_;
+  return {};
 }
 
 Result<Records> in_units(const Records& records, const Dataset& stored) {

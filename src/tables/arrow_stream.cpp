@@ -107,13 +107,17 @@ Result<> ArrowStream::begin() {
   return {};
 }
 
-Result<> ArrowStream::flush() {
+Result<> ArrowStream::write(const Rows& batch) {
   if (!std::exchange(has_begun_, true)) TRY(begin());
-  if (rows.count == 0) return {};
-  Body body(rows.count);
+  if (batch.count == 0) return {};
+  Body body(batch.count);
   for (std::size_t place = 0; place < specs_.size(); ++place)
-    body.add(specs_[place], rows.columns[place]);
-  TRY(send(batch_head(body.layout), body));
+    body.add(specs_[place], batch.columns[place]);
+  return send(batch_head(body.layout), body);
+}
+
+Result<> ArrowStream::flush() {
+  TRY(write(rows));
   rows.clear();
   return {};
 }

@@ -18,6 +18,7 @@ class ArrowStream {
 
   // Writes the rows as a batch, and clears them.
   Result<> flush();
+  Result<> write(const Rows& batch);
   Result<> flush_if_full() { return rows.count >= rows_in_a_batch(specs_) ? flush() : Result<>(); }
 
   // Until this, the output ends inside a message, so no reader takes a part of it for the whole.

@@ -5,10 +5,14 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <deque>
+#include <mutex>
 #include <utility>
 
 #include "base/bytes.h"
 #include "text/cells.h"
+#include "wire/narrow_column.h"
 
 namespace freezeframe::tables {
 namespace {
@@ -33,6 +37,84 @@ void prefer_huge_pages(std::uint8_t* bytes, std::size_t size) {
   madvise(bytes - into_page, size + into_page, MADV_HUGEPAGE);
 }
 
+// A stream's consumer takes each batch's columns and soon frees them. The heap would give those
+// back to the kernel, and new pages cost more than decoding does. So the latest are kept.
+class SpareBlocks {
+ public:
+  struct Block {
+    std::uint8_t* bytes = nullptr;
+    std::size_t size = 0;
+  };
+
+  // It outlasts every column, also at the program's end.
+  static SpareBlocks& all() {
+    static auto* const spares = new SpareBlocks;
+    return *spares;
+  }
+
+  // Neither waits, since a fork may have copied the lock while it was held.
+  Block take(std::size_t size) {
+    if (size < size_min) return {};
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return {};
+    const auto found = std::ranges::find_if(
+        blocks_, [=](const Block& block) { return block.size >= size && block.size < 2 * size; });
+    if (found == blocks_.end()) return {};
+    const Block block = *found;
+    blocks_.erase(found);
+    bytes_ -= block.size;
+    return block;
+  }
+
+  void give(Block block) {
+    if (block.size < size_min || block.size > size_max) return std::free(block.bytes);
+    const std::unique_lock lock(mutex_, std::try_to_lock);
+    if (!lock) return std::free(block.bytes);
+    blocks_.push_front(block);
+    for (bytes_ += block.size; bytes_ > bytes_max; blocks_.pop_back()) {
+      std::free(blocks_.back().bytes);
+      bytes_ -= blocks_.back().size;
+    }
+  }
+
+ private:
+  static constexpr std::size_t size_min = 128 << 10;
+  static constexpr std::size_t size_max = 8 << 20;
+  static constexpr std::size_t bytes_max = 96 << 20;
+
+  std::mutex mutex_;
+  std::deque<Block> blocks_;  // Newest first.
+  std::size_t bytes_ = 0;
+};
+
+// Calls `visit(place, part, size)` for each part of a column that has so many bytes for each row.
+template <class Visit>
+void for_each_part(Rows::Specs specs, Visit visit) {
+  for (std::size_t place = 0; place < specs.size(); ++place) {
+    visit(place, &ColumnData::values, std::size_t{specs[place].size});
+    if (specs[place].nullable) visit(place, &ColumnData::missing, std::size_t{1});
+  }
+}
+
+void gather(const std::uint8_t* from, std::size_t size, std::span<const std::uint32_t> rows,
+            std::uint8_t* __restrict to) {
+  if (size > sizeof(std::uint64_t) || !std::has_single_bit(size)) {
+    for (const std::uint32_t row : rows) to = std::copy_n(from + row * size, size, to);
+    return;
+  }
+  with_width(size, [=]<class Bits>(Bits) {
+    const std::size_t count = rows.size();
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < count; ++i) {
+      // Each sensor's rows are taken in turn, but there are too many for the processor to follow.
+      const std::uint8_t* const value = from + rows[i] * sizeof(Bits);
+      // NOLINTNEXTLINE(*-int-to-ptr): it may lie past the end.
+      __builtin_prefetch(reinterpret_cast<void*>(std::bit_cast<std::uintptr_t>(value) + 64), 0, 2);
+      store(to + i * sizeof(Bits), load<Bits>(value));
+    }
+  });
+}
+
 }  // namespace
 
 ColumnType column_type_of(ChannelType type) {
@@ -55,9 +137,16 @@ ColumnBytes::ColumnBytes(ColumnBytes&& other) noexcept
       size_(std::exchange(other.size_, 0)),
       capacity_(std::exchange(other.capacity_, 0)) {}
 
+ColumnBytes::~ColumnBytes() { SpareBlocks::all().give({bytes_, capacity_}); }
+
 // For a large block, realloc moves the pages and not their contents.
 void ColumnBytes::grow(std::size_t size) {
-  const std::size_t capacity = std::max(size + 1, 2 * capacity_);
+  const std::size_t capacity = std::bit_ceil(size + 1);
+  if (const auto [spare, spare_size] = SpareBlocks::all().take(capacity); spare != nullptr) {
+    std::copy_n(bytes_, size_, spare);
+    SpareBlocks::all().give({std::exchange(bytes_, spare), std::exchange(capacity_, spare_size)});
+    return;
+  }
   void* grown = std::realloc(bytes_, capacity);
   if (grown == nullptr) throw std::bad_alloc();
   bytes_ = static_cast<std::uint8_t*>(grown);
@@ -74,6 +163,50 @@ void Rows::clear() {
 
 Rows Rows::take() { return std::exchange(*this, Rows(columns.size())); }
 
+bool Rows::has_room(Specs specs, std::size_t more) const {
+  bool has = true;
+  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+    has = has && (columns[place].*part).has_room(more * size);
+  });
+  return has;
+}
+
+void Rows::reserve(Specs specs, std::size_t more) {
+  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+    (columns[place].*part).reserve(more * size);
+  });
+}
+
+void Rows::extend(Specs specs, std::size_t more) {
+  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+    (columns[place].*part).extend(more * size);
+  });
+  count += more;
+}
+
+void Rows::overwrite(Specs specs, std::size_t first, const Rows& from) {
+  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+    std::ranges::copy((from.columns[place].*part).span(),
+                      (columns[place].*part).data() + first * size);
+  });
+}
+
+void Rows::append(Specs specs, const Rows& from, std::size_t first, std::size_t more) {
+  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+    const ByteSpan bytes = (from.columns[place].*part).span().subspan(first * size, more * size);
+    (columns[place].*part).append(bytes.data(), bytes.size());
+  });
+  count += more;
+}
+
+void Rows::append(Specs specs, const Rows& from, std::span<const std::uint32_t> rows) {
+  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+    gather((from.columns[place].*part).span().data(), size, rows,
+           (columns[place].*part).extend(rows.size() * size));
+  });
+  count += rows.size();
+}
+
 std::string_view text_at(const ColumnSpec& spec, const ColumnData& column, std::size_t row,
                          std::string& scratch) {
   const std::uint8_t* value = column.values.span().data() + row * spec.size;
@@ -87,10 +220,14 @@ std::string_view text_at(const ColumnSpec& spec, const ColumnData& column, std::
           load<std::uint32_t>(value) - start};
 }
 
+std::size_t row_size(std::span<const ColumnSpec> specs) {
+  std::size_t size = 1;
+  for (const ColumnSpec& spec : specs) size += spec.size;
+  return size;
+}
+
 std::size_t rows_in_a_batch(std::span<const ColumnSpec> specs) {
-  std::size_t row_size = 1;
-  for (const ColumnSpec& spec : specs) row_size += spec.size;
-  return std::max(batch_rows_min, batch_bytes / row_size);
+  return std::max(batch_rows_min, batch_bytes / row_size(specs));
 }
 
 }  // namespace freezeframe::tables

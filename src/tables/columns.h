@@ -46,11 +46,17 @@ class ColumnBytes {
  public:
   ColumnBytes() = default;
   ColumnBytes(ColumnBytes&& other) noexcept;
-  ~ColumnBytes() { std::free(bytes_); }
+  ~ColumnBytes();
+
+  // For that many more bytes.
+  bool has_room(std::size_t size) const { return size_ + size < capacity_; }
+  void reserve(std::size_t size) {
+    if (!has_room(size)) grow(size_ + size);
+  }
 
   // Adds that many bytes, of any value, and gives the first.
   std::uint8_t* extend(std::size_t size) {
-    if (size_ + size >= capacity_) grow(size_ + size);
+    reserve(size);
     size_ += size;
     return bytes_ + size_ - size;
   }
@@ -64,6 +70,7 @@ class ColumnBytes {
   }
 
   ByteSpan span() const { return {bytes_, size_}; }
+  std::uint8_t* data() { return bytes_; }
   std::size_t size() const { return size_; }
   void clear() { size_ = 0; }
 
@@ -96,6 +103,15 @@ struct Rows {
   // Leaves it empty.
   Rows take();
 
+  // These are for columns that have no `texts`. `more` is a number of rows.
+  using Specs = std::span<const ColumnSpec>;
+  bool has_room(Specs specs, std::size_t more) const;
+  void reserve(Specs specs, std::size_t more);
+  void extend(Specs specs, std::size_t more);  // With any values.
+  void overwrite(Specs specs, std::size_t first, const Rows& from);
+  void append(Specs specs, const Rows& from, std::size_t first, std::size_t more);
+  void append(Specs specs, const Rows& from, std::span<const std::uint32_t> rows);
+
   std::size_t count = 0;
   std::vector<ColumnData> columns;
 };
@@ -103,6 +119,8 @@ struct Rows {
 // One row's value in a column of labels or text, as sound UTF-8. It may lie in `scratch`.
 std::string_view text_at(const ColumnSpec& spec, const ColumnData& column, std::size_t row,
                          std::string& scratch);
+
+std::size_t row_size(std::span<const ColumnSpec> specs);
 
 // How many rows a stream should gather before it passes them on.
 std::size_t rows_in_a_batch(std::span<const ColumnSpec> specs);

@@ -1,6 +1,7 @@
 #include "tables/record_table.h"
 
 #include "reader/choice.h"
+#include "reader/window_decoder.h"
 #include "tables/value_columns.h"
 #include "text/record_printer.h"
 
@@ -69,7 +70,9 @@ RecordTable::RecordTable(const CatalogView& catalog, RecordKind kind, bool is_lo
   specs_.emplace_back("time", ColumnType::instant);
   if (kind != RecordKind::range) specs_.push_back(states_column(kind));
   specs_.emplace_back("flags", ColumnType::uint32);
-  values_ = is_long ? long_columns(shapes_, specs_) : wide_columns(shapes_, specs_);
+  std::unique_ptr<WideValues> wide = is_long ? nullptr : wide_columns(shapes_, specs_);
+  wide_ = wide.get();
+  values_ = is_long ? long_columns(shapes_, specs_) : std::move(wide);
 
   batch_rows_ = batch_records_ = rows_in_a_batch(specs_);
   for (const auto& shape : shapes_) {
@@ -135,12 +138,36 @@ Result<> RecordTable::append(const PagePart& part, Rows& rows) const {
   return {};
 }
 
+Result<> RecordTable::append(const reads::DecodedRun& run, Rows& rows) const {
+  const SensorId sensor = run.columns.sensor;
+  const Place place = raw(sensor) < places_.size() ? places_[raw(sensor)] : Place();
+  if (place.shape == UINT32_MAX || *run.layout != shapes_[place.shape]->layout)
+    return reads::not_as_stored(sensor);
+  ColumnData* column = rows.columns.data();
+  const auto next = [&]<class T>(T) {
+    return reinterpret_cast<T*>(column++->values.extend(run.count * sizeof(T)));
+  };
+  std::fill_n(next(place.label), run.count, place.label);
+  Instant* const stamps = next(Instant());
+  run.put_stamps(stamps);
+  run.put_times(stamps, next(SensorTime()));
+  run.put_flags(next(std::uint32_t()));
+  wide_->append_run(place.shape, run.values, rows.count, run.count, column);
+  rows.count += run.count;
+  return {};
+}
+
+std::span<const Instant> RecordTable::stamps_in(const Rows& rows) {
+  return {reinterpret_cast<const Instant*>(rows.columns[1].values.span().data()), rows.count};
+}
+
 Result<> RecordTable::stream(PagePart part, Rows& rows,
-                             const std::function<Result<>(Rows&)>& pass_on) const {
+                             const std::function<Result<>(Rows&)>& pass_on,
+                             std::optional<std::size_t> batch_rows) const {
   for (const std::size_t end = part.end; part.first < end; part.first = part.end) {
     part.end = std::min(end, part.first + batch_records_);
     TRY(append(part, rows));
-    if (rows.count >= batch_rows_) TRY(pass_on(rows));
+    if (rows.count >= batch_rows.value_or(batch_rows_)) TRY(pass_on(rows));
   }
   return {};
 }

@@ -5,6 +5,10 @@
 #include "freezeframe/reader.h"
 #include "tables/columns.h"
 
+namespace freezeframe::reads {
+struct DecodedRun;
+}
+
 namespace freezeframe::tables {
 
 // The columns are `sensor`, `stamp`, `time` and `flags`, and then the channels'.
@@ -27,6 +31,7 @@ struct PagePart {
 };
 
 class ValueColumns;
+class WideValues;
 
 // It never changes, so threads may share it.
 class RecordTable {
@@ -40,7 +45,13 @@ class RecordTable {
   Result<> append(const PagePart& part, Rows& rows) const;
 
   // The same, but `pass_on` is given the rows whenever they make a batch, and must empty them.
-  Result<> stream(PagePart part, Rows& rows, const std::function<Result<>(Rows&)>& pass_on) const;
+  Result<> stream(PagePart part, Rows& rows, const std::function<Result<>(Rows&)>& pass_on,
+                  std::optional<std::size_t> batch_rows = {}) const;
+
+  // These are for a wide table of a range.
+  bool takes_runs() const { return kind_ == RecordKind::range && wide_ != nullptr; }
+  Result<> append(const reads::DecodedRun& run, Rows& rows) const;
+  static std::span<const Instant> stamps_in(const Rows& rows);
 
  private:
   struct Place {
@@ -60,6 +71,7 @@ class RecordTable {
   std::vector<Place> places_;  // By sensor.
   std::vector<std::shared_ptr<const Schema>> shapes_;
   std::unique_ptr<ValueColumns> values_;
+  const WideValues* wide_ = nullptr;  // The same, if they are.
   std::size_t batch_rows_ = 0;
   std::size_t batch_records_ = 0;
 };

@@ -16,10 +16,18 @@ class ValueColumns {
                       ColumnData* columns) const = 0;
 };
 
+class WideValues : public ValueColumns {
+ public:
+  // `values` has, for each channel of the shape, those of `count` records.
+  virtual void append_run(std::uint32_t shape, std::span<const std::uint8_t* const> values,
+                          std::size_t rows_before, std::size_t count,
+                          ColumnData* columns) const = 0;
+};
+
 using Shapes = std::span<const std::shared_ptr<const Schema>>;
 
 // Each adds its columns to `specs`.
-std::unique_ptr<ValueColumns> wide_columns(Shapes shapes, std::vector<ColumnSpec>& specs);
+std::unique_ptr<WideValues> wide_columns(Shapes shapes, std::vector<ColumnSpec>& specs);
 std::unique_ptr<ValueColumns> long_columns(Shapes shapes, std::vector<ColumnSpec>& specs);
 
 // Gives each distinct text one place among a column's labels.

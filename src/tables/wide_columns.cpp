@@ -47,10 +47,11 @@ struct Move {
   Field from;
   Field to;
 
-  // For `count` records that lie `stride` apart.
-  void apply(const std::uint8_t* record, std::size_t stride, std::size_t count,
+  // For `count` values that lie `stride` apart.
+  void apply(const std::uint8_t* value, std::size_t stride, std::size_t count,
              std::uint8_t* out) const {
-    const std::uint8_t* value = record + offset;
+    if (from == to && stride == to.size && to.type != ChannelType::boolean)
+      return void(std::copy_n(value, count * stride, out));
     if (from == to && to.size == 4) return copy_every<std::uint32_t>(value, stride, count, out);
     if (from == to && to.size == 8) return copy_every<std::uint64_t>(value, stride, count, out);
     if (from == to && to.size == 2) return copy_every<std::uint16_t>(value, stride, count, out);
@@ -73,7 +74,7 @@ struct Move {
   }
 };
 
-class WideColumns final : public ValueColumns {
+class WideColumns final : public WideValues {
  public:
   WideColumns(Shapes shapes, std::vector<ColumnSpec>& specs) {
     std::vector<std::string> reserved{"sensor", "stamp", "time", "state", "reason", "flags"};
@@ -125,10 +126,28 @@ class WideColumns final : public ValueColumns {
       const Plan& plan = plans_[shapes[first]];
       const std::uint8_t* record = part.records.values_of(part.first + first).data();
       for (const Move& move : plan.moves) {
-        move.apply(record, plan.size, end - first, values[move.column] + first * move.to.size);
+        move.apply(record + move.offset, plan.size, end - first,
+                   values[move.column] + first * move.to.size);
         if (missing[move.column] != nullptr)
           std::memset(missing[move.column] + first, 0, end - first);
       }
+    }
+  }
+
+  void append_run(std::uint32_t shape, std::span<const std::uint8_t* const> values,
+                  std::size_t rows_before, std::size_t count, ColumnData* columns) const override {
+    const Plan& plan = plans_[shape];
+    for (std::size_t channel = 0; const Move& move : plan.moves) {
+      ColumnData& column = columns[move.column];
+      move.apply(values[channel++], move.from.size, count,
+                 column.values.extend(count * move.to.size));
+      if (specs_[move.column].nullable) std::memset(column.missing.extend(count), 0, count);
+    }
+    if (plan.moves.size() == specs_.size()) return;
+    for (std::size_t i = 0; i < specs_.size(); ++i) {
+      if (!specs_[i].nullable || columns[i].missing.size() > rows_before) continue;
+      std::memset(columns[i].values.extend(count * specs_[i].size), 0, count * specs_[i].size);
+      std::memset(columns[i].missing.extend(count), 1, count);
     }
   }
 
@@ -153,7 +172,7 @@ class WideColumns final : public ValueColumns {
 
 }  // namespace
 
-std::unique_ptr<ValueColumns> wide_columns(Shapes shapes, std::vector<ColumnSpec>& specs) {
+std::unique_ptr<WideValues> wide_columns(Shapes shapes, std::vector<ColumnSpec>& specs) {
   return std::make_unique<WideColumns>(shapes, specs);
 }
 

@@ -86,4 +86,10 @@ Result<std::optional<Duration>> parse_step(const std::optional<std::string>& tex
   return std::optional(*step);
 }
 
+Result<RangeOrder> parse_order(const std::optional<std::string>& text) {
+  if (!text || text == "time") return RangeOrder::time;
+  if (text == "stored") return RangeOrder::stored;
+  return fail(ErrorCode::usage, "the order must be `time` or `stored`, and not '{}'", *text);
+}
+
 }  // namespace freezeframe

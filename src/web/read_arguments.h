@@ -43,4 +43,7 @@ class Moments {
 // That of `--every`, if it was given.
 Result<std::optional<Duration>> parse_step(const std::optional<std::string>& text);
 
+// "time" or "stored".
+Result<RangeOrder> parse_order(const std::optional<std::string>& text);
+
 }  // namespace freezeframe

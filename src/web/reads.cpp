@@ -75,6 +75,7 @@ Result<> serve_at(Call& call) {
 Result<> serve_range(Call& call) {
   const bool is_long = TRY(call.query.take_flag("long"));
   const std::optional<Duration> step = TRY(parse_step(call.query.take("every")));
+  const RangeOrder order = TRY(parse_order(call.query.take("order")));
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_span_headers(read, call.response));
   add_notice_headers(read, call.response);
@@ -85,7 +86,7 @@ Result<> serve_range(Call& call) {
   }
   const AnswerOutput output = output_of(read, call.response, is_long);
   TRY(step ? output.pictures(read.instants[0], read.instants[1], *step)
-           : output.range(read.instants[0], read.instants[1]));
+           : output.range(read.instants[0], read.instants[1], order));
   return {};
 }
 

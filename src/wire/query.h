@@ -103,6 +103,9 @@ struct RangeQuery {
   bool file_rows_only = false;          // Of the view, only the rows that give way across groups.
   Instant absences_from = end_of_time;  // Those are also wanted that end between this and `from`.
   bool lists_expired = false;
+  // Unless this is zero, the answer may have about so many bytes of runs in place of records.
+  std::uint32_t run_bytes_max = 0;
+  bool is_piece = false;  // The reader's span goes on past `to`.
 };
 
 struct DigestQuery {
@@ -189,6 +192,22 @@ struct PictureAnswer {
   std::optional<SensorId> next;  // All up to here have been given. Empty on the last page.
 };
 
+// Runs of blocks, as they are stored, but without the pages of channels that were not picked. Each
+// sensor's are in order. They may have records outside their page, which the reader must leave out.
+struct StoredRuns {
+  // Consecutive runs. If it has only one layout, they all have that, whatever they say.
+  struct Section {
+    std::uint32_t size = 0;
+    std::vector<Layout> layouts;
+    bool has_checksums = false;  // Its runs are of the second format.
+  };
+
+  SharedBytes bytes;
+  std::vector<Section> sections;
+  // Where the next pages are likely to end, so that they can be asked for together. Rising.
+  std::vector<Instant> cuts;
+};
+
 // A page may be short, or even empty, and yet not the last.
 struct RangeAnswer {
   SharedBytes records;
@@ -199,6 +218,7 @@ struct RangeAnswer {
   std::vector<Hold> absences_unknown;  // Spans that may have had more of those.
   std::vector<Hold> expired;           // If asked for: all that the replica no longer keeps.
   std::vector<Stretch> until_record;   // Absences that go on until the sensor's next record.
+  std::optional<StoredRuns> runs;      // In place of `records`.
 };
 
 // The sum of a 128-bit hash of each record, so that order and grouping do not matter. A dataset's
@@ -262,7 +282,7 @@ struct QueryAnswer {
   bool knows_given_way = false;    // As `follows_plan`.
   std::vector<std::uint32_t> rivalled;  // Places in the query's `doubted`. Rising.
   bool judges_channels = false;         // As `follows_plan`.
-  std::vector<MovedSensor> arrivals;    // If asked for: each sensor's last move into this group.
+  std::vector<MovedSensor> arrivals;    // If asked: each one's last move here, or `end_of_time`.
 };
 
 // ---- For a sensor's next writer. These cover every delivered batch, stable or not ----

@@ -22,11 +22,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ChannelPlan picked{{.picks = {{.channel = 2}}}};
   codec::Reader stored({data, size});
   Bytes sent(data, data + size);
-  if (const Result<SensorRun> run = RunCodec::next(stored); run && !run->head.empty()) {
-    std::vector<ByteSpan> ranges;
-    add_ranges(*run, picked[0].picks, ranges);
+  if (const Result<SensorRun> run = RunCodec::next(stored); run) {
     sent.clear();
-    for (const ByteSpan range : ranges) sent.insert(sent.end(), range.begin(), range.end());
+    append_sent_run(*run, layouts[1], picked[0].picks, sent);
     Records rows{.layouts = {layouts.begin(), layouts.end()}};
     std::ignore = RunCodec().get_latest(*run, Instant{}, rows);
   }

@@ -31,16 +31,34 @@ Result<> Block::for_each_run(const std::vector<std::size_t>& bands, Slices slice
   const std::function<void()> prefetch = [&] {
     if (!std::exchange(prefetched_, true)) file_.prefetch(firsts, slices.ahead - slices.first);
   };
-  for (const std::size_t first : firsts) {
-    const auto tiles = TRY(file_.read(first, first + slices.last - slices.first, prefetch));
-    for (const ByteSpan bytes : tiles) {
-      for (codec::Reader tile(bytes); !tile.at_end();) {
+  // Adjacent bands are read together, for as long as they stay in the cache.
+  constexpr std::size_t bytes_at_once = 128 << 10;
+  const std::size_t width = slices.last - slices.first;
+  for (auto next = firsts.begin(); next != firsts.end();) {
+    const std::size_t first = *next;
+    std::size_t last = *next++ + width;
+    while (next != firsts.end() && *next == last &&
+           file_.offset_of(last) - file_.offset_of(first) < bytes_at_once)
+      last = *next++ + width;
+    const auto tiles = TRY(file_.read(first, last, prefetch));
+    for (std::size_t place = 0; place < tiles.size(); ++place) {
+      for (codec::Reader tile(tiles[place]); !tile.at_end();) {
         const SensorRun run = TRY(RunCodec::next(tile));
-        if (selects(selection, run.sensor)) TRY(visit(run));
+        if (!selects(selection, run.sensor)) continue;
+        if constexpr (std::is_invocable_v<Visit, SensorRun, std::size_t>) {
+          TRY(visit(run, slices.first + place % width));
+        } else {
+          TRY(visit(run));
+        }
       }
     }
   }
   return {};
+}
+
+Result<> Block::scan_stored(const std::vector<std::size_t>& bands, Slices slices,
+                            const Selection& selection, const TakeStored& take) {
+  return for_each_run(bands, slices, selection, std::cref(take));
 }
 
 Result<Records> Block::picture(Instant at, const Selection& selection) {

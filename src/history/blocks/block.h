@@ -30,6 +30,20 @@ class Block {
   Result<> scan_runs(Instant after, Instant through, const Selection& selection,
                      const TakeRun& take, const ChannelPlan& plan = {}, bool with_keys = true);
 
+  // Slices [first, last). If the disk is needed, it is asked at once for all up to `ahead`.
+  struct Slices {
+    std::size_t first = 0;
+    std::size_t last = first + 1;
+    std::size_t ahead = last;
+  };
+  // Gives the selected runs of those bands as they are stored, each with its slice.
+  using TakeStored = std::function<Result<>(const SensorRun&, std::size_t slice)>;
+  Result<> scan_stored(const std::vector<std::size_t>& bands, Slices slices,
+                       const Selection& selection, const TakeStored& take);
+
+  std::size_t slice_at(Instant at) const;
+  std::size_t bytes_in(std::size_t slice, const std::vector<std::size_t>& bands) const;
+
   // An instant past `after`, up to which the selected records are likely to be within both limits.
   Instant end_of_piece(Instant after, const Selection& selection, std::size_t records_max,
                        std::size_t values_max) const;
@@ -41,16 +55,8 @@ class Block {
   Result<ByteSpan> last_part();
 
  private:
-  std::size_t slice_at(Instant at) const;
   Records empty_table() const;
-  std::size_t bytes_in(std::size_t slice, const std::vector<std::size_t>& bands) const;
 
-  // Slices [first, last). If the disk is needed, it is asked at once for all up to `ahead`.
-  struct Slices {
-    std::size_t first = 0;
-    std::size_t last = first + 1;
-    std::size_t ahead = last;
-  };
   template <class Visit>
   Result<> for_each_run(const std::vector<std::size_t>& bands, Slices slices,
                         const Selection& selection, Visit visit);

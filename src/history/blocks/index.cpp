@@ -146,34 +146,38 @@ Result<File*> StripReader::file_of(std::uint32_t child) {
   return files_[child].get();
 }
 
-void StripReader::expect(const SensorTotals& totals) {
-  const Result<File*> file = file_of(totals.child);
-  if (file) (*file)->prefetch(totals.strip->offset, totals.strip->size);
+void StripReader::expect(std::uint32_t child, const Strip& strip) {
+  const Result<File*> file = file_of(child);
+  if (file) (*file)->prefetch(strip.offset, strip.size);
+}
+
+Result<> StripReader::scan_stored(std::uint32_t child, const Strip& strip, SensorId sensor,
+                                  const std::function<Result<>(SensorRun&)>& take) {
+  const auto scan = [&]() -> Result<> {
+    if (bytes_.size() < strip.size) bytes_.resize(strip.size);
+    const std::span<std::uint8_t> bytes = std::span(bytes_).first(strip.size);
+    TRY(read_exactly(*TRY(file_of(child)), strip.offset, bytes));
+    if (checksum(bytes) != strip.checksum) {
+      return fail(ErrorCode::damaged, "the checksum of the strip at byte {} does not match",
+                  strip.offset);
+    }
+    for (codec::Reader tiles(bytes); !tiles.at_end();) {
+      SensorRun run = TRY(RunCodec::next(tiles));
+      // A record that is only carried may have an earlier layout.
+      if (run.sensor == sensor && !(run.carried && run.count == 1)) TRY(take(run));
+    }
+    return {};
+  };
+  return tree_.blame(blocks_[child], scan());
 }
 
 Result<> StripReader::read(const SensorTotals& totals, Instant after, Instant through,
                            Records& into) {
-  return tree_.blame(blocks_[totals.child], decode(totals, after, through, into));
-}
-
-Result<> StripReader::decode(const SensorTotals& totals, Instant after, Instant through,
-                             Records& into) {
-  const Strip& strip = *totals.strip;
-  bytes_.resize(strip.size);
-  TRY(read_exactly(*TRY(file_of(totals.child)), strip.offset, bytes_));
-  if (checksum(bytes_) != strip.checksum) {
-    return fail(ErrorCode::damaged, "the checksum of the strip at byte {} does not match",
-                strip.offset);
-  }
   const std::uint32_t layout = into.intern(totals.layout);
-  for (codec::Reader tiles(bytes_); !tiles.at_end();) {
-    SensorRun run = TRY(RunCodec::next(tiles));
-    // A record that is only carried may have an earlier layout.
-    if (run.sensor != totals.sensor || (run.carried && run.count == 1)) continue;
+  return scan_stored(totals.child, *totals.strip, totals.sensor, [&](SensorRun& run) {
     run.layout = layout;
-    TRY(codec_.get_range(run, after, through, into));
-  }
-  return {};
+    return codec_.get_range(run, after, through, into);
+  });
 }
 
 }  // namespace freezeframe::storage

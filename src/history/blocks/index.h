@@ -93,14 +93,19 @@ class StripReader {
       : tree_(tree), blocks_(blocks), files_(blocks.size()) {}
 
   // Starts to bring it from the disk.
-  void expect(const SensorTotals& totals);
+  void expect(const SensorTotals& totals) { expect(totals.child, *totals.strip); }
+  void expect(std::uint32_t child, const Strip& strip);
+
+  // Gives the sensor's runs that have records of their own, as they are stored. Their `layout`
+  // means nothing without their block.
+  Result<> scan_stored(std::uint32_t child, const Strip& strip, SensorId sensor,
+                       const std::function<Result<>(SensorRun&)>& take);
 
   // Appends the sensor's records that are stamped in (after, through].
   Result<> read(const SensorTotals& totals, Instant after, Instant through, Records& into);
 
  private:
   Result<File*> file_of(std::uint32_t child);
-  Result<> decode(const SensorTotals& totals, Instant after, Instant through, Records& into);
 
   Tree& tree_;
   const std::vector<FileRef>& blocks_;

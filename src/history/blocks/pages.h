@@ -6,13 +6,17 @@
 
 namespace freezeframe::storage {
 
-// Appends the stored ranges that a reader of these channels needs, or of all if none is picked.
-// Ranges that adjoin are joined. The run is of the second format.
-void add_ranges(const SensorRun& run, std::span<const PickedChannel> picks,
-                std::vector<ByteSpan>& ranges);
+// Appends what a reader of these channels needs of the run, or of all if none is picked. Returns
+// the size of those channels in one record.
+std::size_t append_sent_run(const SensorRun& run, const Layout& layout,
+                            std::span<const PickedChannel> picks, Bytes& sent);
 
-// The next run of such ranges, end to end, once its checksums have been checked. It can be decoded
-// only with the same picks. Safe on any bytes.
-Result<SensorRun> next_sent_run(codec::Reader& sent, const ChannelPlan& plan);
+// The next such run, once it has been checked, unless it is meant to have no checksums. It can be
+// decoded only with the same picks. Safe on any bytes.
+Result<SensorRun> next_sent_run(codec::Reader& sent, const ChannelPlan& plan,
+                                bool has_checksums = true);
+
+// Decodes only the run's stamps, into `into`. Safe on any bytes.
+Result<> get_stamps(const SensorRun& run, RunColumns& into);
 
 }  // namespace freezeframe::storage

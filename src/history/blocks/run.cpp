@@ -227,10 +227,9 @@ Result<std::pair<SensorRun, std::size_t>> RunCodec::next_head(codec::Reader& til
   const std::size_t columns_size = next_varint(tile);
   run.page_list = tile.take(list_size);
   run.columns = tile.take(columns_size);
-  if (is_second) {
-    tile.take(sizeof(PageEntry::checksum));
-    run.head = all.first(all.size() - tile.left());
-  }
+  if (is_second) tile.take(sizeof(PageEntry::checksum));
+  run.has_checksums = is_second;
+  run.head = all.first(all.size() - tile.left());
   if (!tile.ok() || run.count == 0 || run.count > run_records_max) return malformed();
   return std::pair(run, pages_size);
 }
@@ -316,7 +315,7 @@ Result<> RunCodec::get_columns(const SensorRun& run, std::span<const Layout> lay
   codec::Reader in = start(run, into);
   if (!in.ok() || run.layout >= layouts.size()) return malformed();
   into.layout = &layouts[run.layout];
-  into.count = into.count_through(wanted.through);
+  into.count = into.stamp(run.count - 1) < wanted.from ? 0 : into.count_through(wanted.through);
   if (into.count == 0) return {};
   for (const auto column : std::span(RunColumns::plain_columns).subspan(1)) {
     wanted.keys || column == &RunColumns::flags

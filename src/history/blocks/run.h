@@ -23,9 +23,9 @@ struct SensorRun {
   bool in_planes = false;  // Its values are; otherwise they are packed, as the rest always is.
   ByteSpan columns;        // The plain ones; and then the values, unless those are in pages.
 
-  // These are empty in the first format.
-  ByteSpan head;       // All of the run but its pages. It ends with its own checksum.
-  ByteSpan page_list;  // A `PageEntry` for each channel, or for none.
+  bool has_checksums = false;  // In the first format it has none, and no pages.
+  ByteSpan head;               // All of the run but its pages. It ends with its own checksum.
+  ByteSpan page_list;          // A `PageEntry` for each channel, or for none.
   ByteSpan pages;
   bool has_all_pages = true;  // Otherwise only those of the channels that a reader has picked.
 };
@@ -86,6 +86,7 @@ struct RunParts {
   Instant through = Instant::max();
   std::span<const PickedChannel> picks;  // As in a ChannelRun.
   bool keys = true;                      // Otherwise, of the plain columns, only stamps and flags.
+  Instant from = Instant::min();         // A run that ends before this is given no rows.
 };
 
 // Holds working memory, so reuse one.

@@ -1,8 +1,5 @@
 #include "history/reading/page.h"
 
-#include <bit>
-#include <limits>
-#include <numeric>
 #include <utility>
 
 #include "base/columns.h"
@@ -12,31 +9,6 @@ namespace freezeframe::storage {
 namespace {
 
 constexpr std::size_t slices_to_reserve_for_max = 64;
-
-// A stable radix sort, by a column of numbers. It skips the digits that all of them share.
-template <class NumberOf>
-void sort_by(std::vector<std::uint32_t>& order, NumberOf number_of) {
-  constexpr unsigned digit_bits = 11;
-  auto least = std::numeric_limits<std::int64_t>::max();
-  for (std::uint32_t row = 0; row < order.size(); ++row) least = std::min(least, number_of(row));
-  const auto distance = [&](std::uint32_t row) {
-    return static_cast<std::uint64_t>(number_of(row)) - static_cast<std::uint64_t>(least);
-  };
-  std::uint64_t varying = 0;
-  for (std::uint32_t row = 0; row < order.size(); ++row) varying |= distance(row);
-  std::vector<std::uint32_t> sorted(order.size());
-  while (varying != 0) {
-    constexpr std::uint64_t mask = (1 << digit_bits) - 1;
-    const int shift = std::countr_zero(varying);
-    const auto digit = [&](std::uint32_t row) { return distance(row) >> shift & mask; };
-    std::vector<std::uint32_t> starts(mask + 1);
-    for (std::uint32_t row = 0; row < order.size(); ++row) ++starts[digit(row)];
-    std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
-    for (const std::uint32_t row : order) sorted[starts[digit(row)]++] = row;
-    order.swap(sorted);
-    varying &= ~(mask << shift);
-  }
-}
 
 // Hundreds of sensors share each stamp. Unless those come in order, a comparison sort of the ties
 // would take most of the time.
@@ -63,15 +35,21 @@ void cut_to(RangePage& page, std::size_t count) {
 }  // namespace
 
 std::vector<std::uint32_t> range_order(const Records& records) {
-  std::vector<std::uint32_t> order(records.size());
-  std::iota(order.begin(), order.end(), 0);
+  RadixOrder order;
+  put_in_range_order(records, order);
+  return std::move(order.rows());
+}
+
+void put_in_range_order(const Records& records, RadixOrder& radix) {
+  radix.reset(records.size());
   const bool by_sensor = !has_ties_in_order(records);
-  if (by_sensor)
-    sort_by(order, [&](std::uint32_t row) -> std::int64_t { return raw(records.sensor[row]); });
-  if (by_sensor || !std::ranges::is_sorted(records.stamp)) {
-    sort_by(order,
-            [&](std::uint32_t row) { return records.stamp[row].time_since_epoch().count(); });
+  if (by_sensor) {
+    std::vector<std::int64_t> sensors(records.size());
+    std::ranges::transform(records.sensor, sensors.begin(), [](SensorId id) { return raw(id); });
+    radix.sort_by(sensors);
   }
+  if (by_sensor || !std::ranges::is_sorted(records.stamp)) radix.sort_by(ticks_of(records.stamp));
+  std::vector<std::uint32_t>& order = radix.rows();
   const auto before = [&](std::uint32_t a, std::uint32_t b) {
     return std::tie(records.logical[a], records.sensor[a], records.session[a], records.seq[a]) <
            std::tie(records.logical[b], records.sensor[b], records.session[b], records.seq[b]);
@@ -83,7 +61,6 @@ std::vector<std::uint32_t> range_order(const Records& records) {
     if (!std::is_sorted(first, last, before)) std::stable_sort(first, last, before);
     first = last;
   }
-  return order;
 }
 
 void reserve(Records& table, std::size_t records, std::size_t values) {

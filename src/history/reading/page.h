@@ -1,6 +1,7 @@
 // The first records of a range, gathered from sources in any order, in bounded memory.
 #pragma once
 
+#include "history/reading/radix_order.h"
 #include "log/batch_reader.h"
 
 namespace freezeframe::storage {
@@ -13,6 +14,12 @@ Instant start_of(const RangeQuery& query);
 
 // Its rows by position. Those with the same one stay in their order.
 std::vector<std::uint32_t> range_order(const Records& records);
+void put_in_range_order(const Records& records, RadixOrder& order);
+
+inline std::span<const std::int64_t> ticks_of(std::span<const Instant> stamps) {
+  static_assert(sizeof(Instant) == sizeof(std::int64_t));
+  return {reinterpret_cast<const std::int64_t*>(stamps.data()), stamps.size()};
+}
 
 void reserve(Records& table, std::size_t records, std::size_t values);
 

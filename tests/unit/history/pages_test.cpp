@@ -38,10 +38,9 @@ SensorRun only_run_in(const Bytes& bytes) {
 }
 
 Bytes sent_of(const Bytes& stored, const ChannelPlan& plan) {
-  std::vector<ByteSpan> ranges;
-  add_ranges(only_run_in(stored), plan[0].picks, ranges);
   Bytes sent;
-  for (const ByteSpan range : ranges) sent.insert(sent.end(), range.begin(), range.end());
+  const SensorRun run = only_run_in(stored);
+  append_sent_run(run, mixed_layout, plan[0].picks, sent);
   return sent;
 }
 

@@ -1,0 +1,115 @@
+"""A range of several blocks, which the reader decodes on its own threads, in either order."""
+
+import csv
+import io
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import pytest
+from harness import Cluster, eventually
+from python_package import freezeframe as ff
+from served import Site
+from usage import MS, SECOND
+
+START = 1_700_000_000 * SECOND
+REPORTS = 150_000
+END = START + REPORTS * MS
+SPAN = START + 1234 * MS + 1, END - 4321 * MS
+CHANNELS: dict[str, dict[str, str]] = {
+    "even": {"v": "float32", "w": "float64"}, "twin": {"v": "float32", "w": "float64"},
+    "uneven": {"v": "float32", "w": "float64"}, "scaled": {"w": "int16", "on": "bool"},
+    "slow": {"v": "float32", "word": "S4"}}
+
+Written = dict[str, dict[str, Any]]
+
+
+@pytest.fixture
+def written(trio: Cluster) -> Written:
+    """Each sensor's columns within SPAN, as a read must give them."""
+    random, found = np.random.default_rng(1), {}
+    trio("dataset", "create", "d", "--archive")
+    with ff.connect(trio.file).writer(dataset="d") as writer:
+        for name, channels in CHANNELS.items():
+            time = START + np.arange(1, REPORTS, 1000 if name == "slow" else 1) * MS
+            time += random.integers(0, MS, len(time)) * (name == "uneven")
+            values = {channel: random.integers(0, 2 if kind == "bool" else 999, len(time))
+                      .astype(kind) for channel, kind in channels.items()}
+            writer.declare(name, channels, scales={"w": 0.25} if name == "scaled" else None)
+            writer.append_many(name, values, time=time)
+            if name == "scaled":
+                values["w"] = values["w"] / 4
+            within = (time > SPAN[0]) & (time <= SPAN[1])
+            found[name] = {key: column[within] for key, column in {"stamp": time, **values}.items()}
+    trio("dataset", "finish", "d")
+    rewritten = (2**62 - 1).to_bytes(8, "little")  # The base then starts with the end of time.
+    for node in trio.nodes:
+        eventually(lambda: any(rewritten in base.read_bytes()[:32]
+                               for base in trio.data_dir(node).glob("group-*/base")))
+    return found
+
+
+def check(table: Mapping[str, Any], written: Written, order: str) -> None:
+    stamps, names = table["stamp"].view("i8"), table["sensor"].astype(str)
+    assert len(stamps) == sum(len(columns["stamp"]) for columns in written.values())
+    assert (table["time"] == table["stamp"]).all() and not table["flags"].any()
+    ids = np.zeros(len(stamps), int)
+    for number, (name, columns) in enumerate(written.items()):
+        own = names == name
+        ids[own] = number
+        assert np.array_equal(stamps[own], columns["stamp"]), name
+        for channel in set(table) - {"sensor", "stamp", "time", "flags"}:
+            values = table[channel][own]
+            assert (np.ma.getmaskarray(values) == (channel not in columns)).all(), (name, channel)
+            if channel in columns:
+                wanted = columns[channel].astype(str) if channel == "word" else columns[channel]
+                assert np.array_equal(np.ma.getdata(values), wanted), (name, channel)
+    if order == "time":
+        assert np.array_equal(np.lexsort((ids, stamps)), np.arange(len(stamps)))
+
+
+def joined(chunks: list[Any]) -> dict[str, Any]:
+    return {name: (np.concatenate if name in ("sensor", "stamp", "time") else np.ma.concatenate)(
+        [chunk[name] for chunk in chunks]) for name in chunks[0].columns}
+
+
+def test_every_way_has_every_record(trio: Cluster, written: Written) -> None:
+    store = ff.connect(trio.file, warn=False)
+    for order in ("time", "stored"):
+        check(store.range(*SPAN, dataset="d", order=order).to_numpy(), written, order)
+        with_w = {name: columns for name, columns in written.items() if "w" in columns}
+        check(store.range(*SPAN, dataset="d", channels="w", order=order).to_numpy(), with_w, order)
+        check(store.range(*SPAN, dataset="d", sensors="uneven", order=order).to_numpy(),
+              {"uneven": written["uneven"]}, order)
+    frame = store.range(*SPAN, dataset="d", order="stored").to_pandas()
+    assert frame["sensor"].dtype == "category" and len(frame) > 500_000
+    with pytest.raises(ff.Invalid, match="order"):
+        store.range(*SPAN, dataset="d", order="sensor")
+
+    t0, t1 = (f"@{each}" for each in SPAN)
+    options = {"dataset": "d", "sensors": "s*", "order": "stored", "format": "csv"}
+    site = Site(trio)
+    printed = trio("range", t0, t1, *(f"--{key}={each}" for key, each in options.items())).stdout
+    for text in (printed, site.get("range", t0=t0, t1=t1, **options)):
+        rows = list(csv.DictReader(io.StringIO(text if isinstance(text, str) else text.decode())))
+        for name, channel in (("scaled", "w"), ("slow", "v")):
+            values = [float(row[channel]) for row in rows if row["sensor"] == name]
+            assert values == written[name][channel].tolist()
+    assert "order" in trio("range", t0, t1, "--order", "sensor", expect=2).stderr
+    assert site.request(f"/v1/range?t0={t0}&t1={t1}&order=sensor")[0] == 400
+
+    # A replica that dies in the middle, and another whose blocks are damaged, only cost time.
+    for block in trio.data_dir(1).glob("group-*/history/*"):
+        with block.open("r+b") as file:
+            file.seek(block.stat().st_size // 2)
+            file.write(b"spoilt")
+    chunks: list[Any] = []
+
+    def take(chunk: Any) -> None:
+        if not chunks:
+            trio.kill(0)
+        chunks.append(chunk)
+
+    store.range(*SPAN, dataset="d", wait="30s").for_each_chunk(take, rows=50_000)
+    assert max(map(len, chunks)) <= 100_000
+    check(joined(chunks), written, "time")

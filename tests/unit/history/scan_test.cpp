@@ -1,0 +1,231 @@
+// A reader's scan of stored runs gives what the nodes' own pages of records do.
+#include "reader/scan.h"
+
+#include "history/reading/page.h"
+#include "unit/history/traffic.h"
+#include "wire/records_encoding.h"
+
+namespace freezeframe::storage {
+namespace {
+
+using reads::Scan;
+
+Records in_order(const Records& records, const std::vector<std::uint32_t>& order) {
+  Records ordered;
+  ordered.append(records, order);
+  return ordered;
+}
+
+// Each sensor's records stay in their order.
+Records by_sensor(const Records& records) {
+  std::vector<std::uint32_t> order(records.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::uint32_t row) { return records.sensor[row]; });
+  return in_order(records, order);
+}
+
+// Two groups, each with blocks of both formats and a log. Answers come in any order.
+class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dispatcher {
+ protected:
+  struct StoredGroup {
+    Traffic traffic;
+    Rig rig;
+  };
+
+  void SetUp() override {
+    for (std::uint32_t id = 0; id < 2; ++id) {
+      groups.push_back(std::unique_ptr<StoredGroup>(new StoredGroup{{id + 1, GetParam()}, Rig()}));
+      auto& [traffic, rig] = *groups.back();
+      for (const FeatureLevel level : {FeatureLevel::release_0_8, FeatureLevel::release_0_9}) {
+        traffic.config.level = level;
+        rig.configure(traffic.config);
+        traffic.grow(200);
+        if (GetParam() == DatasetKind::archive && level == own_level) traffic.finish();
+        traffic.feed(rig);
+        rig.run(2s);
+      }
+      ASSERT_GT(rig->base(), Traffic::start + 200ms);
+    }
+  }
+
+  void dispatch(std::vector<reads::Asker::Task> tasks) override {
+    std::ranges::move(tasks, std::back_inserter(waiting));
+    most_waiting = std::max(most_waiting, waiting.size());
+  }
+  void refresh(std::function<void()> done) override { done(); }
+  void offload(std::function<void()> job) override { job(); }
+
+  std::int64_t below(std::uint64_t bound) { return groups[0]->traffic.below(bound); }
+
+  void answer_one() {
+    ASSERT_FALSE(waiting.empty()) << "the scan waits for nothing";
+    std::swap(waiting[below(waiting.size())], waiting.back());
+    auto [question, terms, done, spare] = std::move(waiting.back());
+    waiting.pop_back();
+    const NodeId node = terms.first_choice.value_or(NodeId{0});
+    asked.insert(node);
+    if (node == old_node) std::get<RangeQuery>(question.query).run_bytes_max = 0;
+    QueryAnswer answer = groups[raw(question.group)]->rig.ask(question.query).value();
+    answer.moves.clear();
+    const Selection& sensors = std::get<RangeQuery>(question.query).sensors;
+    if (group_count > 1) {
+      answer.moves.push_back(
+          {sensors ? sensors->front() : SensorId{0}, GroupId{1 - raw(question.group)}});
+    }
+    std::optional<StoredRuns>& runs = std::get<RangeAnswer>(answer.body).runs;
+    pages_of_runs += runs ? 1 : 0;
+    const auto is_checked = [](const auto& each) { return each.has_checksums || each.size == 0; };
+    if (spoils && runs && !runs->bytes.empty() && std::ranges::all_of(runs->sections, is_checked)) {
+      Bytes bytes(runs->bytes.span().begin(), runs->bytes.span().end());
+      bytes[below(bytes.size())] ^= 1 << below(8);
+      runs->bytes = SharedBytes(std::move(bytes));
+      ++spoilt;
+    }
+    done(Answer{.from = node, .content = std::move(answer)});
+  }
+
+  RangeQuery any_query() {
+    Traffic& traffic = groups[0]->traffic;
+    const Instant last = std::min(traffic.frontier(), groups[1]->traffic.frontier());
+    const Instant from = below(4) == 0 ? beginning_of_time : Traffic::start + 1us * below(150'000);
+    const Instant to = below(2) == 0 ? last : Traffic::start + 150ms + 1us * below(100'000);
+    return {.from = from,
+            .to = std::min(to, last),
+            .sensors = traffic.any_selection(),
+            .channels = below(2) == 0 ? traffic.any_picks() : ChannelPlan(),
+            .run_bytes_max = std::uint32_t{1} << (5 + below(14))};
+  }
+
+  Records expected_of(RangeQuery query) {
+    Records all;
+    Records page;
+    query.run_bytes_max = 0;
+    for (std::size_t group = 0; group < group_count; ++group) {
+      do {
+        const auto answer = std::get<RangeAnswer>(groups[group]->rig.ask(query).value().body);
+        EXPECT_TRUE(decode_records(answer.records.span(), page));
+        all.append(page, 0, page.size());
+        query.after = answer.next;
+      } while (query.after);
+    }
+    return in_order(all, range_order(all));
+  }
+
+  // A table's way to the same rows, as far as it can be taken.
+  void check_as_columns(const reads::ScanWindow& window, const Records& expected) {
+    if (!decoder.list_runs(window)) return;
+    std::vector<Instant> stamps;
+    std::vector<SensorId> sensors;
+    ASSERT_TRUE(decoder.decode_runs(window, [&](const reads::DecodedRun& run) -> Result<> {
+      sensors.resize(sensors.size() + run.count, run.columns.sensor);
+      stamps.resize(sensors.size());
+      run.put_stamps(&stamps[stamps.size() - run.count]);
+      return {};
+    }));
+    ASSERT_EQ(stamps.size(), expected.size());
+    const std::span<const std::uint32_t> order = decoder.order_by(stamps);
+    for (std::size_t row = 0; row < expected.size(); ++row) {
+      ASSERT_EQ(stamps[order.empty() ? row : order[row]], expected.stamp[row]);
+      ASSERT_EQ(sensors[order.empty() ? row : order[row]], expected.sensor[row]);
+    }
+    ++windows_as_columns;
+  }
+
+  Records scan(const RangeQuery& query, RangeOrder order) {
+    reads::Gatherer gatherer(*this);
+    gatherer.update([&](reads::Placement& placement) {
+      for (std::uint32_t id = 0; id < group_count; ++id)
+        placement.add_group(GroupId{id}, {NodeId{0}, NodeId{1}, NodeId{2}});
+    });
+    const auto scan = Scan::start(gatherer, query, [] { return reads::ReadTerms(); },
+                                  {order, std::size_t{8} << below(8)});
+    Records all;
+    for (reads::ScanWindow window; !HasFailure();) {
+      const Scan::Step step = scan->next(window, [] {}).value();
+      if (step == Scan::Step::done) break;
+      if (step == Scan::Step::waiting) {
+        answer_one();
+        continue;
+      }
+      Records own;
+      const std::span<const reads::RecordPage> pages = decoder.pages_of(window).value();
+      for (const auto& page : pages) own.append(page.records, 0, page.records.size());
+      check_as_columns(window, own);
+      all.append(own, 0, own.size());
+    }
+    return all;
+  }
+
+  void check_scans(int count) {
+    for (; count > 0 && !HasFailure(); --count) {
+      const RangeQuery query = any_query();
+      const Records expected = expected_of(query);
+      const Records by_time = scan(query, RangeOrder::time);
+      ASSERT_TRUE(encoded(by_time) == encoded(expected)) << by_time.size() << " records";
+      ASSERT_TRUE(encoded(by_sensor(scan(query, RangeOrder::stored))) ==
+                  encoded(by_sensor(expected)));
+    }
+  }
+
+  std::vector<std::unique_ptr<StoredGroup>> groups;
+  std::size_t group_count = 1;
+  std::optional<NodeId> old_node;  // It knows nothing of runs.
+  bool spoils = false;
+  std::vector<reads::Asker::Task> waiting;
+  reads::WindowDecoder decoder;
+
+  std::set<NodeId> asked;
+  std::size_t most_waiting = 0;
+  int pages_of_runs = 0;
+  int windows_as_columns = 0;
+  int spoilt = 0;
+};
+
+TEST_P(ScanOfRuns, AsksEveryReplicaAtOnceAndGivesTheRange) {
+  check_scans(40);
+  EXPECT_GT(pages_of_runs, 200);
+  EXPECT_GT(windows_as_columns, 200);
+  EXPECT_EQ(asked.size(), 3U);
+  EXPECT_GE(most_waiting, 6U);
+}
+
+TEST_P(ScanOfRuns, MergesGroupsThatShareTheirSensors) {
+  group_count = 2;
+  check_scans(20);
+}
+
+TEST_P(ScanOfRuns, TakesRecordsFromAnOldReplicaBetweenRuns) {
+  old_node = NodeId{1};
+  check_scans(10);
+  group_count = 2;
+  check_scans(10);
+  EXPECT_TRUE(asked.contains(*old_node));
+}
+
+TEST_P(ScanOfRuns, AsksAgainForRunsThatCameSpoilt) {
+  spoils = true;
+  check_scans(20);
+  EXPECT_GT(spoilt, 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachKind, ScanOfRuns,
+                         testing::Values(DatasetKind::live, DatasetKind::archive));
+
+TEST(RadixOrder, IsAStableSortOfAnyNumbers) {
+  std::mt19937_64 random(1);
+  RadixOrder radix;
+  for (int round = 0; round < 200; ++round) {
+    std::vector<std::int64_t> numbers(random() % (round % 20 == 0 ? 100'000 : 300));
+    const std::uint64_t mask = (random() | random()) >> random() % 64 << random() % 40;
+    for (std::int64_t& number : numbers) number = static_cast<std::int64_t>(random() & mask);
+    std::vector<std::uint32_t> expected(numbers.size());
+    std::iota(expected.begin(), expected.end(), 0);
+    std::ranges::stable_sort(expected, {}, [&](std::uint32_t row) { return numbers[row]; });
+    radix.reset(numbers.size());
+    radix.sort_by(numbers);
+    ASSERT_TRUE(radix.rows() == expected) << "in round " << round;
+  }
+}
+
+}  // namespace
+}  // namespace freezeframe::storage
