@@ -101,7 +101,7 @@ class Reader:
 
     def summary(
         self, start: int, end: int, points: int, step: int | None, options: ReadOptions
-    ) -> tuple[Buffer, Dataset]: ...
+    ) -> tuple[list[Buffer], Dataset]: ...
 
     def events(
         self, start: int, end: int, conditions: list[str], options: ReadOptions

@@ -36,11 +36,9 @@ _GAP_ROW = np.dtype(
     [("sensor", "i8"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("late_records", "i8")]
 )
 
-_SUMMARY_ROW = np.dtype(
-    [("sensor", "u4"), ("channel", "u4"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("count", "i8"),
-     ("min", "f8"), ("mean", "f8"), ("max", "f8"), ("bad", "i8"), ("least", "i8"),
-     ("greatest", "i8")]
-)
+_SUMMARY_COLUMNS = {"sensor": "u4", "channel": "u4", "from": "M8[ns]", "to": "M8[ns]",
+                    "count": "i8", "min": "f8", "mean": "f8", "max": "f8", "bad": "i8",
+                    "integers": "i8"}
 _EVENT_ROW = np.dtype(
     [("stamp", "M8[ns]"), ("time", "M8[ns]"), ("value", "f8"), ("kind", "i8"), ("flags", "u4"),
      ("begins", "u2"), ("is_integer", "u2"), ("integer", "i8")]
@@ -354,10 +352,15 @@ def read_summary(
 ) -> Summary:
     packed, dataset = source.reader.summary(*span, points, step, options)
     source.warn_of_span(span, options)
-    rows, catalog = as_array(packed, _SUMMARY_ROW), source.adopt(dataset)
+    rows = {name: as_array(buffer, kind)
+            for (name, kind), buffer in zip(_SUMMARY_COLUMNS.items(), packed)}
+    least, greatest = rows["integers"].reshape(-1, 2).T
+    catalog = source.adopt(dataset)
     names = [dtype.names or () for dtype in catalog.schemas]
     first_of_schema = np.cumsum([0] + [len(channels) for channels in names])
-    codes = first_of_schema[catalog.schema_of[rows["sensor"]]] + rows["channel"]
+    codes = rows["channel"]
+    if len(names) > 1:
+        codes = codes + first_of_schema.astype("u4")[catalog.schema_of].take(rows["sensor"])
     channels = Labels(codes, np.array([name for channels in names for name in channels], object))
     units = np.array([unit for each in catalog.units for unit in each.values()], object)
     return Summary({
@@ -367,7 +370,7 @@ def read_summary(
         **{name: rows[name] for name in ("count", "min", "mean", "max")},
         "unit": Labels(codes, units),
         "bad": rows["bad"],
-        **_unrounded(rows["least"] <= rows["greatest"], min=rows["least"], max=rows["greatest"]),
+        **_unrounded(least <= greatest, min=least, max=greatest),
     }, source, span, options)
 
 

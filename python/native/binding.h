@@ -9,6 +9,7 @@
 
 #include "base/fail.h"
 #include "freezeframe/catalog.h"
+#include "tables/columns.h"
 
 namespace freezeframe::python {
 
@@ -86,6 +87,11 @@ struct Buffer {
   static Buffer of(std::vector<T> items) {
     const auto owner = std::make_shared<const std::vector<T>>(std::move(items));
     return {owner, std::as_bytes(std::span(*owner))};
+  }
+
+  static Buffer of(tables::ColumnBytes bytes, bool is_writable = false) {
+    const auto owner = std::make_shared<tables::ColumnBytes>(std::move(bytes));
+    return {owner, std::as_bytes(owner->span()), is_writable};
   }
 };
 

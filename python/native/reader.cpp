@@ -27,24 +27,42 @@ std::shared_ptr<T> expose(const std::shared_ptr<const T>& object) {
   return std::const_pointer_cast<T>(object);
 }
 
-// One row for each sensor, window and channel. The Python side has the same layout.
+// The columns of a row for each sensor, window and channel. The Python side has the same order. The
+// last is empty unless a channel is an int64.
 auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint32_t points,
                   std::optional<std::int64_t> step, const ReadOptions& options) {
-  struct SummaryRow {
-    SensorId sensor;
-    std::uint32_t channel;
-    Summary::Window window;
-    Summary::Cell cell;
-    IntegerBounds integers;
-  };
   std::shared_ptr<const Dataset> dataset = reader.dataset();
-  std::vector<SummaryRow> rows;
+  std::array<tables::ColumnBytes, 10> columns;
+  std::size_t rows = 0;
   const auto keep = [&](const Summary& summary) -> Result<> {
-    for (std::size_t i = 0; i < summary.cells.size(); ++i) {
-      const std::size_t channels = summary.cells.size() / summary.windows.size();
-      rows.push_back({summary.sensor, static_cast<std::uint32_t>(i % channels),
-                      summary.windows[i / channels], summary.cells[i],
-                      summary.integers.empty() ? IntegerBounds() : summary.integers[i]});
+    const std::size_t channels = summary.cells.size() / std::max(summary.windows.size(), 1UL);
+    tables::ColumnBytes* column = columns.data();
+    const auto add = [&](auto cell_of) {
+      using Cell = decltype(cell_of(0, 0U));
+      auto* cells = reinterpret_cast<Cell*>(column++->extend(summary.cells.size() * sizeof(Cell)));
+      for (std::size_t window = 0; window < summary.windows.size(); ++window) {
+        for (std::uint32_t channel = 0; channel < channels; ++channel)
+          *cells++ = cell_of(window, channel);
+      }
+    };
+    const auto add_field = [&](auto field) {
+      add([&](auto window, auto channel) {
+        return summary.cells[window * channels + channel].*field;
+      });
+    };
+    add([&](auto, auto) { return summary.sensor; });
+    add([](auto, auto channel) { return channel; });
+    add([&](auto window, auto) { return summary.windows[window].from; });
+    add([&](auto window, auto) { return summary.windows[window].to; });
+    add_field(&Summary::Cell::count);
+    for (const auto field : {&Summary::Cell::min, &Summary::Cell::mean, &Summary::Cell::max})
+      add_field(field);
+    add_field(&Summary::Cell::bad);
+    rows += summary.cells.size();
+    if (column->size() > 0 || !summary.integers.empty()) {
+      while (column->size() < (rows - summary.integers.size()) * sizeof(IntegerBounds))
+        column->push(IntegerBounds());
+      for (const IntegerBounds& bounds : summary.integers) column->push(bounds);
     }
     dataset = summary.dataset;
     check_signals();
@@ -54,7 +72,10 @@ auto read_summary(Reader& reader, std::int64_t from, std::int64_t to, std::uint3
     return step ? summary_every(reader, instant(from), instant(to), Duration(*step), options, keep)
                 : reader.summary(instant(from), instant(to), points, options, keep);
   });
-  return std::pair(Buffer::of(std::move(rows)), expose(dataset));
+  std::vector<Buffer> buffers;
+  buffers.reserve(columns.size());
+  for (tables::ColumnBytes& column : columns) buffers.push_back(Buffer::of(std::move(column)));
+  return std::pair(buffers, expose(dataset));
 }
 
 // One row for each event, with the layout that the Python side has; and for each `kind` of those,

@@ -26,10 +26,7 @@ auto describe_columns(const RecordTable& table) {
 
 // The three parts of each column. The rows are left empty.
 auto take_buffers(Rows& rows) {
-  const auto take = [](tables::ColumnBytes& bytes) {
-    const auto owner = std::make_shared<tables::ColumnBytes>(std::move(bytes));
-    return Buffer{owner, std::as_bytes(owner->span()), true};
-  };
+  const auto take = [](tables::ColumnBytes& bytes) { return Buffer::of(std::move(bytes), true); };
   std::vector<std::array<Buffer, 3>> buffers;
   buffers.reserve(rows.columns.size());
   for (auto& [values, missing, texts] : rows.columns)

@@ -255,18 +255,18 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
                            .points = points,
                            .sensors = choice->sensors,
                            .revision = impl_->revision_for(options),
-                           .channels = choice->plan};
+                           .channels = choice->plan,
+                           .takes_parts = true};
   if (!options.derive.empty())
     return impl_->derived.summarise(TRY(impl_->derived.derivation_of(choice, options)), query,
                                     options, each);
-  const auto ask = [&](const std::vector<Question>& questions) -> Result<std::vector<Answer>> {
-    std::vector<std::future<Result<Answer>>> asked;
-    std::ranges::transform(questions, std::back_inserter(asked),
-                           [&](const Question& each) { return impl_->ask(each, options); });
-    std::vector<Answer> answers;
-    answers.reserve(asked.size());
-    for (auto& each : asked) answers.push_back(TRY(impl_->await(std::move(each), to)));
-    return answers;
+  const AskPage ask = [&](const Question& question, NodeId first_choice) -> AwaitPage {
+    ReadTerms terms = terms_of(options);
+    terms.first_choice = first_choice;
+    const auto asked = std::make_shared<std::future<Result<Answer>>>(launch<Answer>([&](auto done) {
+      impl_->loops.dispatch({{question, terms, done}});
+    }));
+    return [this, asked, to] { return impl_->await(std::move(*asked), to); };
   };
   return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), *choice, ask, each);
 }
@@ -302,12 +302,20 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& given,
   TRY(follow_class_changes(*this, *choice->dataset, to, deadline, plain));
   if (plain.sensors->empty()) return found;
   GapFinder finder(*found.dataset, *plain.sensors, from, to, plain.classes);
+  // The pictures are asked for meanwhile, since a short read's notice waits for all three.
+  const auto ask_picture = [this](Instant at, const ReadOptions& chosen) {
+    return launch<Picture>([&](auto done) { async_at(at, chosen, done); });
+  };
+  std::future<Result<Picture>> at_start;
+  std::future<Result<Picture>> at_end;
+  if (from > beginning_of_time) at_start = ask_picture(from, plain);
+  if (choice->dataset->archive)
+    at_end = ask_picture(end_of_time - 1ns, {.wait = options.wait, .replica = options.replica});
   TRY(impl_->find_stretches(finder, plain, deadline));
-  if (from > beginning_of_time) finder.add_start(*TRY(at(from, plain)).records);
+  if (at_start.valid()) finder.add_start(*TRY(at_start.get()).records);
   Instant end = end_of_time;
-  if (choice->dataset->archive) {
-    const Picture last =
-        TRY(at(end_of_time - 1ns, {.wait = options.wait, .replica = options.replica}));
+  if (at_end.valid()) {
+    const Picture last = TRY(at_end.get());
     end = last.records->empty() ? beginning_of_time : std::ranges::max(last.records->stamp);
   }
   std::vector<Silence> silences = finder.silences(from, to);

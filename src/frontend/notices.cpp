@@ -1,6 +1,7 @@
 #include "frontend/notices.h"
 
 #include <algorithm>
+#include <future>
 
 #include "client/doubt_tag.h"
 #include "frontend/doubt_notice.h"
@@ -40,9 +41,11 @@ std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
                                  const ReadOptions& options,
                                  std::span<const std::string> conditions, Caller caller) {
   std::vector<Notice> notices;
-  add(notices, "start", find_start_notice(reader, from, options));
+  // Each takes round trips, and together they would take longer than a short read does.
+  auto start = std::async(std::launch::async, find_start_notice, std::ref(reader), from, options);
   const GapNotice gaps =
       find_gap_notice(reader, from, to, sources_of(reader, to, options, conditions));
+  add(notices, "start", start.get());
   add(notices, "gaps", gaps.text(), gaps.sensors);
   add_common(notices, reader, std::array{from, to}, options, conditions, caller);
   return notices;

@@ -1,5 +1,7 @@
 #include "query/bounded_parts.h"
 
+#include <cmath>
+
 #include "query/answers.h"
 
 namespace freezeframe::storage {
@@ -23,6 +25,19 @@ Result<std::vector<BoundedRoot>> bounded_roots(Sources& sources, Instant after, 
     root.bounds = cache.add(root.file.name, std::move(made[i]));
   }
   return roots;
+}
+
+double blocks_in(const std::vector<BoundedRoot>& roots, Instant after, Instant through) {
+  double blocks = 0;
+  for (const auto& [file, bounds] : roots) {
+    const std::chrono::duration<double> within =
+        std::min(through, file.to) - std::max(after, file.from);
+    // An archive's first and last roots reach to the ends of time.
+    const bool is_open = file.from == beginning_of_time || file.to == end_of_time;
+    const double share = is_open ? within >= 10s : within / (file.to - file.from);
+    blocks += share * std::pow(HistoryShape().fanout, file.level);
+  }
+  return blocks;
 }
 
 Result<std::vector<BoundedBatches>> bounded_batches(Sources& sources) {

@@ -15,6 +15,9 @@ struct BoundedRoot {
 Result<std::vector<BoundedRoot>> bounded_roots(Sources& sources, Instant after, Instant through,
                                                const Selection& sensors);
 
+// About how many blocks they have in (after, through].
+double blocks_in(const std::vector<BoundedRoot>& roots, Instant after, Instant through);
+
 struct BoundedBatches {
   std::vector<BatchRef> batches;
   std::shared_ptr<const Bounds> bounds;  // Of these and perhaps more. The newest batches have none.

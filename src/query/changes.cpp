@@ -6,8 +6,10 @@
 // works out the events, and any record too many does no harm.
 #include "query/changes.h"
 
-#include "history/blocks/index.h"
+#include <set>
+
 #include "history/reading/page.h"
+#include "history/reading/totals_view.h"
 #include "query/answers.h"
 #include "query/bounded_parts.h"
 #include "wire/records_encoding.h"
@@ -25,6 +27,14 @@ struct SharePage {
   Instant through;  // If it is not cut short, it has all up to here.
 };
 
+std::vector<PickedChannel> channels_tested_by(std::span<const Threshold> thresholds) {
+  std::set<std::uint32_t> channels;
+  for (const Threshold& threshold : thresholds) channels.insert(threshold.channel);
+  std::vector<PickedChannel> picks;
+  for (const std::uint32_t channel : channels) picks.push_back({channel});
+  return picks;
+}
+
 class ChangeScan {
  public:
   ChangeScan(Tree& tree, const RangeQuery& query, const Interruptions& interruptions)
@@ -35,7 +45,10 @@ class ChangeScan {
         builder_(query),
         allowance_(std::max(records_read_max, query.sensors->size() * records_per_sensor_max)) {
     for (const SensorId sensor : *query.sensors) {
-      Track track{ThresholdStates(run_for(query.channels, sensor).thresholds)};
+      const ChannelRun& wanted = run_for(query.channels, sensor);
+      const auto [tested, is_new] = tested_.try_emplace(&wanted);
+      if (is_new) tested->second = channels_tested_by(wanted.thresholds);
+      Track track{ThresholdStates(wanted.thresholds), tested->second};
       if (const auto found = interruptions.find(sensor); found != interruptions.end()) {
         track.interruptions = found->second;
       }
@@ -45,7 +58,9 @@ class ChangeScan {
 
   Result<SharePage> in_tree(const std::vector<BoundedRoot>& roots) {
     TRY(add_first_slice());
-    for (const BoundedRoot& root : roots) TRY(add_file(root.file, sensors_to_read(root)));
+    for (const BoundedRoot& root : roots) {
+      if (wants(root.file)) TRY(add_file(root.file, sensors_to_read(root)));
+    }
     return SharePage{builder_.finish(), through_};
   }
 
@@ -81,6 +96,7 @@ class ChangeScan {
  private:
   struct Track {
     ThresholdStates states;
+    std::span<const PickedChannel> tested;
     std::span<const Instant> interruptions;  // Those not yet passed.
     RangePosition last = position_through(beginning_of_time);
     bool in_order = true;
@@ -89,6 +105,20 @@ class ChangeScan {
     bool is_interrupted_by(Instant instant) const {
       return !interruptions.empty() && interruptions.front() <= instant;
     }
+  };
+
+  // What an index says of one sensor in one child, or in one strip of it.
+  struct Listed {
+    Track* track = nullptr;
+    SensorId sensor{};
+    std::uint32_t layout = 0;
+    std::optional<Strip> strip;
+    bool omits_bad = false;
+    std::size_t first_bounds = 0;  // It has some for each channel that is tested.
+  };
+  struct Listing {
+    std::vector<std::vector<Listed>> by_child;
+    std::vector<ChannelBounds> bounds;
   };
 
   Track& track_of(SensorId sensor) { return tracks_.at(place_of(*query_.sensors, sensor, 0)); }
@@ -126,32 +156,88 @@ class ChangeScan {
     builder_.add(picked_);
   }
 
-  void add_records(const Records& records) {
-    allowance_ -= std::min(allowance_, records.size());
-    add_rows(records, changing_rows(records));
+  Result<> add_rows_of(const SensorRun& run, Instant after, Instant through) {
+    decoded_.clear();
+    TRY(codec_.get_range(run, after, through, decoded_));
+    add_rows(decoded_, changing_rows(decoded_));
+    return {};
+  }
+
+  // Only the tested channels are decoded, unless their least or greatest would change a threshold.
+  // The run's layout is one of `decoded_`.
+  Result<> add_run(const SensorRun& run) {
+    Track& track = track_of(run.sensor);
+    TRY(codec_.get_columns(run, decoded_.layouts, columns_,
+                           {through_, track.tested, false, start_}));
+    if (columns_.count == 0) return {};
+    const std::size_t first = std::max(columns_.first_own(), columns_.count_through(start_));
+    if (first >= columns_.count) return {};
+    allowance_ -= std::min(allowance_, columns_.count - first);
+    Instant after = start_;
+    if (!track.states.all_known()) TRY(add_rows_of(run, start_, after = columns_.stamp(first)));
+    const Layout& layout = *columns_.layout;
+    const auto bounds_of = [&](std::size_t /*nth*/, std::uint32_t channel) {
+      std::size_t offset = 0;
+      for (const Field& field : std::span(layout).first(channel)) offset += field.size;
+      const auto [type, size] = layout[channel];
+      Aggregate values;
+      values.add(type, &columns_.values[offset * columns_.count + first * size], size,
+                 columns_.count - first);
+      return ChannelBounds{values.min, values.max};
+    };
+    if (would_stand(track, layout.size(), false, columns_.stamp(columns_.count - 1), bounds_of))
+      return {};
+    return add_rows_of(run, after, through_);
+  }
+
+  Result<> add_block(Block& block, const Selection& sensors, Instant end) {
+    std::vector<std::uint32_t> layouts;
+    for (const Layout& layout : block.contents().layouts)
+      layouts.push_back(decoded_.intern(layout));
+    const Instant through = std::exchange(through_, end);
+    const auto add = [&](SensorRun run, std::size_t /*slice*/) -> Result<> {
+      if (run.layout >= layouts.size()) return fail(ErrorCode::damaged, "a run has no layout");
+      run.layout = layouts[run.layout];
+      return add_run(run);
+    };
+    TRY(block.scan_stored(block.contents().bands_of(sensors),
+                          {block.slice_at(start_), block.slice_at(end) + 1}, sensors, add));
+    through_ = through;
+    return {};
   }
 
   bool wants(const FileRef& ref) const {
     return ref.to > start_ && ref.from < through_ && builder_.has_room_for(ref.from);
   }
 
-  bool would_stand(const SensorTotals& totals, Instant through) {
-    const Track& track = track_of(totals.sensor);
-    return !track.is_interrupted_by(through) &&
-           track.states.would_stand(totals.channels, totals.bad > 0U);
+  // Of a part that ends by `end`, and has so many channels. `bounds_of(nth, channel)` gives those
+  // of the nth that is tested.
+  template <class BoundsOf>
+  bool would_stand(const Track& track, std::size_t channels, bool omits_bad, Instant end,
+                   BoundsOf bounds_of) {
+    if (track.is_interrupted_by(end)) return false;
+    if (totals_.size() < channels) totals_.resize(channels);
+    for (std::size_t nth = 0; nth < track.tested.size(); ++nth) {
+      const std::uint32_t channel = track.tested[nth].channel;
+      if (channel >= channels) return false;
+      const auto [min, max] = bounds_of(nth, channel);
+      totals_[channel].count = min <= max ? 1 : 0;
+      totals_[channel].min = min;
+      totals_[channel].max = max;
+    }
+    return track.states.would_stand(std::span(totals_).first(channels), omits_bad);
   }
 
-  // Of a part that ends by `end`.
+  bool would_stand(const Listing& listing, const Listed& own, Instant end) {
+    return would_stand(
+        *own.track, decoded_.layouts[own.layout].size(), own.omits_bad, end,
+        [&](std::size_t nth, std::uint32_t) { return listing.bounds[own.first_bounds + nth]; });
+  }
+
   bool would_stand(const Bounds& bounds, const SensorBounds& own, Instant end) {
     const std::span<const ChannelBounds> channels = bounds.channels_of(own);
-    totals_.resize(channels.size());
-    for (std::size_t i = 0; i < channels.size(); ++i) {
-      totals_[i].count = channels[i].min <= channels[i].max ? 1 : 0;
-      totals_[i].min = channels[i].min;
-      totals_[i].max = channels[i].max;
-    }
-    const Track& track = track_of(own.sensor);
-    return !track.is_interrupted_by(end) && track.states.would_stand(totals_, own.omits_bad);
+    return would_stand(track_of(own.sensor), channels.size(), own.omits_bad, end,
+                       [&](std::size_t, std::uint32_t channel) { return channels[channel]; });
   }
 
   Selection sensors_to_read(const BoundedRoot& root) {
@@ -188,10 +274,7 @@ class ChangeScan {
   Result<> add_first_slice() {
     const auto add = [this](const FileRef&, Block& block) -> Result<bool> {
       const Instant end = std::min(block.end_of_slice_at(start_ + 1ns), through_);
-      TRY(block.scan(start_, end, query_.sensors, [this](const Records& records) {
-        add_records(records);
-        return true;
-      }));
+      TRY(add_block(block, query_.sensors, end));
       start_ = end;
       return false;
     };
@@ -207,50 +290,69 @@ class ChangeScan {
     if (!wants(ref) || sensors->empty()) return {};
     return tree_.open(ref, [&](TreeFile& file) -> Result<> {
       if (ref.level > 0) return add_index(file, sensors);
-      TRY(Block(file).scan(start_, through_, sensors, [this](const Records& records) {
-        add_records(records);
-        return true;
-      }));
+      Block block(file);
+      TRY(add_block(block, sensors, through_));
       end_block(ref);
       return {};
     });
   }
 
+  Result<Listing> listing_of(TreeFile& index, const Selection& sensors) {
+    const std::vector<FileRef>& children = index.contents().children;
+    Listing listing{std::vector<std::vector<Listed>>(children.size())};
+    TRY(for_each_totals(index, sensors, [&](const TotalsView& totals) -> Result<> {
+      if (!wants(children[totals.child])) return {};
+      Track& track = track_of(totals.sensor);
+      listing.by_child[totals.child].push_back({&track, totals.sensor,
+                                                decoded_.intern(*totals.layout), totals.strip,
+                                                totals.bad > 0U, listing.bounds.size()});
+      for (const PickedChannel& pick : track.tested) {
+        if (pick.channel < totals.channels.size())
+          listing.bounds.push_back(totals.bounds_of(pick.channel));
+      }
+      return {};
+    }));
+    return listing;
+  }
+
   Result<> add_index(TreeFile& index, const Selection& sensors) {
     const std::vector<FileRef>& children = index.contents().children;
-    const auto by_child = TRY(read_totals_by_child(index, sensors));
+    const Listing listing = TRY(listing_of(index, sensors));
     StripReader strips(tree_, children);
-    for (std::size_t i = 0; i < children.size(); ++i) {
-      if (!wants(children[i])) continue;
-      if (children[i].level == 0 && have_strips(by_child[i])) {
-        TRY(add_strips(by_child[i], strips));
-        end_block(children[i]);
+    for (std::uint32_t child = 0; child < children.size(); ++child) {
+      if (!wants(children[child])) continue;
+      const std::vector<Listed>& all = listing.by_child[child];
+      const auto has_strip = [](const Listed& own) { return own.strip.has_value(); };
+      if (children[child].level == 0 && std::ranges::all_of(all, has_strip)) {
+        TRY(add_strips(listing, child, strips));
+        end_block(children[child]);
         continue;
       }
       Selection deeper(std::in_place);
-      for (const SensorTotals& totals : by_child[i]) {
-        if (!would_stand(totals, children[i].to)) deeper->push_back(totals.sensor);
+      for (const Listed& own : all) {
+        if (!would_stand(listing, own, children[child].to)) deeper->push_back(own.sensor);
       }
       deeper->erase(std::unique(deeper->begin(), deeper->end()), deeper->end());
-      TRY(add_file(children[i], deeper));
+      TRY(add_file(children[child], deeper));
     }
     return {};
   }
 
   // Those of one block: by sensor, and then in order of time.
-  Result<> add_strips(const std::vector<SensorTotals>& all, StripReader& strips) {
-    const auto matters = [this](const SensorTotals& totals) {
-      const TimeSpan stamps = totals.strip->stamps;
-      return stamps.meets(start_, through_) && !would_stand(totals, stamps.greatest);
+  Result<> add_strips(const Listing& listing, std::uint32_t child, StripReader& strips) {
+    const auto matters = [&](const Listed& own) {
+      const TimeSpan stamps = own.strip->stamps;
+      return stamps.meets(start_, through_) && !would_stand(listing, own, stamps.greatest);
     };
-    for (const SensorTotals& totals : all) {
-      if (matters(totals)) strips.expect(totals);
+    for (const Listed& own : listing.by_child[child]) {
+      if (matters(own)) strips.expect(child, *own.strip);
     }
-    for (const SensorTotals& totals : all) {
-      if (!matters(totals)) continue;
-      strip_.clear();
-      TRY(strips.read(totals, start_, through_, strip_));
-      add_records(strip_);
+    for (const Listed& own : listing.by_child[child]) {
+      if (!matters(own)) continue;
+      TRY(strips.scan_stored(child, *own.strip, own.sensor, [&](SensorRun& run) {
+        run.layout = own.layout;
+        return add_run(run);
+      }));
     }
     return {};
   }
@@ -261,10 +363,13 @@ class ChangeScan {
   Instant through_;
   PageBuilder builder_;
   std::size_t allowance_;
+  std::map<const ChannelRun*, std::vector<PickedChannel>> tested_;
   std::vector<Track> tracks_;  // For each of the query's sensors.
   std::vector<std::uint32_t> rows_;
   Records picked_;
-  Records strip_;
+  RunCodec codec_;
+  RunColumns columns_;
+  Records decoded_;
   std::vector<Aggregate> totals_;  // Only their bounds.
 };
 
@@ -272,8 +377,9 @@ Result<SharePage> tree_page(Sources& sources, RangeQuery query,
                             const Interruptions& interruptions) {
   const std::vector<BoundedRoot> roots =
       TRY(bounded_roots(sources, start_of(query), query.to, query.sensors));
-  const std::vector<SharePage> shares =
-      TRY(in_sensor_shares<SharePage>(sources, *query.sensors, [&](Selection sensors, Tree& tree) {
+  const double blocks = blocks_in(roots, start_of(query), query.to);
+  const std::vector<SharePage> shares = TRY(in_sensor_shares<SharePage>(
+      sources, *query.sensors, blocks, [&](Selection sensors, Tree& tree) {
         RangeQuery part = query;
         part.sensors = std::move(sensors);
         return ChangeScan(tree, part, interruptions).in_tree(roots);

@@ -2,8 +2,9 @@
 // Its index or its bounds give the first and last stamps, which may lie outside the span.
 #include "query/stretches.h"
 
-#include "history/blocks/index.h"
+#include "history/blocks/pages.h"
 #include "history/reading/page.h"
+#include "history/reading/totals_view.h"
 #include "query/answers.h"
 #include "query/bounded_parts.h"
 #include "wire/records_encoding.h"
@@ -63,26 +64,43 @@ class TreeScan {
     if (!wants(ref) || sensors->empty()) return {};
     return tree_.open(ref, [&](TreeFile& file) -> Result<> {
       if (ref.level > 0) return add_index(file, sensors);
-      TRY(Block(file).scan(start_, through_, sensors, [&](const Records& records) {
-        records_read_ += records.size();
-        found_.add(records, start_, through_, *sensors);
-        return true;
-      }));
+      Block block(file);
+      TRY(block.scan_stored(file.contents().bands_of(sensors),
+                            {block.slice_at(start_), block.slice_at(through_) + 1}, sensors,
+                            [this](const SensorRun& run, std::size_t) { return add_run(run); }));
       if (records_read_ > records_read_max || found_.size() > stretches_max)
         through_ = std::min(through_, ref.to);
       return {};
     });
   }
 
+  Result<> add_run(const SensorRun& stored) {
+    TRY(get_stamps(stored, run_));
+    const std::size_t end = run_.count_through(through_);
+    const Duration step_max = step_max_for(plan_, stored.sensor);
+    std::size_t first = std::max(run_.first_own(), run_.count_through(start_));
+    for (std::size_t row = first; row < end; ++row) {
+      if (row + 1 < end && run_.stamp(row + 1) - run_.stamp(row) <= step_max) continue;
+      found_.add({stored.sensor, run_.stamp(std::exchange(first, row + 1)), run_.stamp(row)});
+    }
+    records_read_ += stored.count;
+    return {};
+  }
+
   Result<> add_index(TreeFile& index, const Selection& sensors) {
     const std::vector<FileRef>& children = index.contents().children;
-    const auto by_child = TRY(read_totals_by_child(index, sensors));
+    std::vector<std::vector<std::pair<SensorId, std::optional<Coverage>>>> known(children.size());
+    TRY(for_each_totals(index, sensors, [&](const TotalsView& totals) -> Result<> {
+      if (wants(children[totals.child]))
+        known[totals.child].emplace_back(totals.sensor, totals.coverage);
+      return {};
+    }));
     for (std::size_t i = 0; i < children.size(); ++i) {
       if (!wants(children[i])) continue;
       std::vector<SensorId> deeper;
-      for (const SensorTotals& totals : by_child[i]) {
-        if (add_known(found_, plan_, totals.sensor, totals.coverage, start_, through_)) continue;
-        if (deeper.empty() || deeper.back() != totals.sensor) deeper.push_back(totals.sensor);
+      for (const auto& [sensor, coverage] : known[i]) {
+        if (add_known(found_, plan_, sensor, coverage, start_, through_)) continue;
+        if (deeper.empty() || deeper.back() != sensor) deeper.push_back(sensor);
       }
       TRY(add_file(children[i], std::move(deeper)));
     }
@@ -95,6 +113,7 @@ class TreeScan {
   Instant through_;
   Stretches found_{plan_};
   std::size_t records_read_ = 0;
+  RunColumns run_;
 };
 
 Result<Share> in_tree(Sources& sources, const RangeQuery& query) {
@@ -104,7 +123,8 @@ Result<Share> in_tree(Sources& sources, const RangeQuery& query) {
   const auto scan = [&, through = whole.through](const Selection& sensors, Tree& tree) {
     return TreeScan(tree, query, through).run(roots, sensors);
   };
-  for (const Share& share : TRY(in_sensor_shares<Share>(sources, *query.sensors, scan))) {
+  const double blocks = blocks_in(roots, start_of(query), whole.through);
+  for (const Share& share : TRY(in_sensor_shares<Share>(sources, *query.sensors, blocks, scan))) {
     whole.stretches.insert(whole.stretches.end(), share.stretches.begin(), share.stretches.end());
     whole.through = std::min(whole.through, share.through);
   }

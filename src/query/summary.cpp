@@ -3,9 +3,11 @@
 #include <map>
 
 #include "history/late/late_log.h"
+#include "history/reading/totals_view.h"
 #include "history/upkeep/late_rollups.h"
 #include "query/answers.h"
 #include "query/summary_grid.h"
+#include "query/summary_parts.h"
 #include "wire/amendment_keys.h"
 
 namespace freezeframe::storage {
@@ -29,10 +31,6 @@ void for_each_stretch(const Records& records, Visit visit) {
     }
     visit(first, last);
   }
-}
-
-tl::unexpected<Error> changes_channels(SensorId sensor) {
-  return fail(ErrorCode::usage, "sensor {} changes its channels in this span", raw(sensor));
 }
 
 tl::unexpected<Error> has_rows_of_a_file(SensorId sensor) {
@@ -288,6 +286,16 @@ class Summarizer {
         false);
   }
 
+  // Counted from `first_window_`. A division of 128 bits takes as long as a few records do, so the
+  // one after the last is tried first.
+  std::size_t own_window_of(Instant stamp) {
+    for (std::uint32_t edge = edges_.size(); edge <= windows_; ++edge)
+      edges_.push_back(query_.edge(first_window_ + edge));
+    if (++window_ >= windows_ || stamp <= edges_[window_] || stamp > edges_[window_ + 1])
+      window_ = query_.window_of(stamp) - first_window_;
+    return window_;
+  }
+
   Result<> add_run(const RunColumns& run) {
     std::size_t first = std::max(run.first_own(), run.count_through(from_));
     const std::size_t last = run.count_through(to_);
@@ -296,9 +304,9 @@ class Summarizer {
     while (grid != nullptr && first < last) {
       const Instant stamp = run.stamp(first);
       if (stamp <= from_ || stamp > to_) return fail(ErrorCode::damaged, "a run's stamps fall");
-      const std::uint32_t window = query_.window_of(stamp);
-      const std::size_t end = std::max(first + 1, run.count_through(query_.edge(window + 1)));
-      grid->add(window - first_window_, run, std::exchange(first, end), end);
+      const std::size_t window = own_window_of(stamp);
+      const std::size_t end = std::max(first + 1, run.count_through(edges_[window + 1]));
+      grid->add(window, run, std::exchange(first, end), end);
     }
     return {};
   }
@@ -319,17 +327,86 @@ class Summarizer {
     return {};
   }
 
-  // `all` are its totals, by sensor. A sensor is taken from those, or else wholly from the child.
-  Result<> add_child(const FileRef& child, const std::vector<SensorTotals>& all) {
-    std::vector<SensorId> deeper;
-    for (const SensorTotals& totals : all) {
-      if (!can_use(totals, {child.from + 1ns, child.to})) deeper.push_back(totals.sensor);
+  // What an index's totals leave to be read.
+  struct Rest {
+    struct Cut {
+      std::uint32_t child = 0;
+      SensorId sensor{};
+      std::uint32_t layout = 0;
+      Strip strip;
+    };
+
+    std::vector<std::vector<SensorId>> deeper;  // By child.
+    std::vector<Cut> strips;
+  };
+
+  // `all` are one sensor's in one child. It is taken from those, or else wholly from the child. But
+  // a few sensors' strips are each taken by itself.
+  Result<> add_listed(std::span<const SensorTotals> all, const FileRef& child, bool by_strips,
+                      Rest& rest) {
+    const auto has_strip = [](const SensorTotals& totals) { return totals.strip.has_value(); };
+    if (by_strips && std::ranges::all_of(all, has_strip)) {
+      for (const SensorTotals& totals : all) {
+        const TimeSpan stamps = totals.strip->stamps;
+        if (can_use(totals, stamps)) {
+          TRY(add_totals(totals, stamps.least));
+        } else if (stamps.meets(from_, to_)) {
+          rest.strips.push_back(
+              {totals.child, totals.sensor, known_.intern(totals.layout), *totals.strip});
+        }
+      }
+      return {};
     }
-    deeper.erase(std::unique(deeper.begin(), deeper.end()), deeper.end());
-    for (const SensorTotals& totals : all) {
-      if (!std::ranges::binary_search(deeper, totals.sensor)) TRY(add_totals(totals, child.to));
+    const auto tells = [&](const SensorTotals& totals) {
+      return can_use(totals, {child.from + 1ns, child.to});
+    };
+    if (!std::ranges::all_of(all, tells)) {
+      rest.deeper[all[0].child].push_back(all[0].sensor);
+      return {};
     }
-    return add_file(child, deeper);
+    for (const SensorTotals& totals : all) TRY(add_totals(totals, child.to));
+    return {};
+  }
+
+  // Only the picked channels are decoded, and only if they lie in one window.
+  Result<> get_totals(const TotalsView& view, TimeSpan stamps, SensorTotals& totals) const {
+    totals.child = view.child;
+    totals.sensor = view.sensor;
+    totals.layout = *view.layout;
+    totals.strip = view.strip;
+    totals.bad = view.bad;
+    if (!is_in_one_window(stamps)) return {};
+    totals.channels.resize(view.channels.size());
+    const std::vector<PickedChannel>& picks = run_for(query_.channels, view.sensor).picks;
+    for (std::size_t i = 0; i < (picks.empty() ? view.channels.size() : picks.size()); ++i) {
+      const std::size_t channel = picks.empty() ? i : picks[i].channel;
+      if (channel < view.channels.size()) TRY(view.get(channel, totals.channels[channel]));
+    }
+    return {};
+  }
+
+  Result<Rest> add_totals_of(TreeFile& index, const Selection& sensors) {
+    const std::vector<FileRef>& children = index.contents().children;
+    const bool by_strips = is_narrow(sensors);
+    Rest rest{std::vector<std::vector<SensorId>>(children.size())};
+    std::size_t count = 0;
+    const auto add_last = [&]() -> Result<> {
+      if (count == 0) return {};
+      return add_listed(std::span(listed_).first(std::exchange(count, 0)),
+                        children[listed_[0].child], by_strips, rest);
+    };
+    TRY(for_each_totals(index, sensors, [&](const TotalsView& view) -> Result<> {
+      const FileRef& child = children[view.child];
+      if (child.to <= from_ || child.from >= to_) return {};
+      if (count > 0 && (view.sensor != listed_[0].sensor || view.child != listed_[0].child))
+        TRY(add_last());
+      if (count == listed_.size()) listed_.emplace_back();
+      const TimeSpan whole{child.from + 1ns, child.to};
+      return get_totals(view, by_strips && view.strip ? view.strip->stamps : whole,
+                        listed_[count++]);
+    }));
+    TRY(add_last());
+    return rest;
   }
 
   Result<> add_index(TreeFile& index, const Selection& sensors) {
@@ -341,31 +418,17 @@ class Summarizer {
       for (const FileRef& child : children) TRY(add_file(child, *sensors));
       return {};
     }
-    const auto by_child = TRY(read_totals_by_child(index, sensors));
-    std::vector<const SensorTotals*> cut;  // Strips whose records must be read.
-    for (std::size_t i = 0; i < children.size(); ++i) {
-      const bool by_strips = is_narrow(sensors) && have_strips(by_child[i]);
-      TRY(by_strips ? add_whole_strips(by_child[i], cut) : add_child(children[i], by_child[i]));
-    }
+    const Rest rest = TRY(add_totals_of(index, sensors));
+    for (std::size_t i = 0; i < children.size(); ++i) TRY(add_file(children[i], rest.deeper[i]));
     StripReader strips(tree_, children);
-    for (const SensorTotals* totals : cut) strips.expect(*totals);
-    for (const SensorTotals* totals : cut) {
-      rows_.clear();
-      TRY(strips.read(*totals, from_, to_, rows_));
-      TRY(add_stretch(rows_, 0, rows_.size(), from_));
-    }
-    return {};
-  }
-
-  Result<> add_whole_strips(const std::vector<SensorTotals>& all,
-                            std::vector<const SensorTotals*>& cut) {
-    for (const SensorTotals& totals : all) {
-      const TimeSpan stamps = totals.strip->stamps;
-      if (can_use(totals, stamps)) {
-        TRY(add_totals(totals, stamps.least));
-      } else if (stamps.meets(from_, to_)) {
-        cut.push_back(&totals);
-      }
+    for (const Rest::Cut& cut : rest.strips) strips.expect(cut.child, cut.strip);
+    for (const Rest::Cut& cut : rest.strips) {
+      const RunParts wanted{to_, run_for(decoded_, cut.sensor).picks, false, from_};
+      TRY(strips.scan_stored(cut.child, cut.strip, cut.sensor, [&](SensorRun& run) -> Result<> {
+        run.layout = cut.layout;
+        TRY(codec_.get_columns(run, known_.layouts, columns_, wanted));
+        return columns_.count > columns_.first_own() ? add_run(columns_) : Result<>();
+      }));
     }
     return {};
   }
@@ -382,35 +445,13 @@ class Summarizer {
   std::map<SensorId, Grid> grids_;
   std::size_t cells_ = 0;
   std::optional<SensorId> ceiling_;  // It and those above it wait for another page.
-  Records rows_;
+  std::vector<Instant> edges_;       // Of its own windows.
+  std::size_t window_ = 0;
+  std::vector<SensorTotals> listed_;
+  Records known_;  // Only its layouts.
+  RunCodec codec_;
+  RunColumns columns_;
 };
-
-// The shares are in order of time. The page ends where the shortest of them does.
-Result<SummaryAnswer> joined(std::vector<SummaryAnswer> shares) {
-  SummaryAnswer whole;
-  for (const SummaryAnswer& share : shares) {
-    if (share.next) whole.next = std::min(*share.next, whole.next.value_or(*share.next));
-  }
-  std::map<SensorId, SensorSummary> sensors;
-  for (SummaryAnswer& share : shares) {
-    for (SensorSummary& part : share.sensors) {
-      if (whole.next && part.sensor > *whole.next) break;
-      SensorSummary& summary =
-          sensors.try_emplace(part.sensor, SensorSummary{part.sensor, part.layout}).first->second;
-      if (summary.layout != part.layout) return changes_channels(part.sensor);
-      summary.windows.insert(summary.windows.end(), part.windows.begin(), part.windows.end());
-      summary.bad.insert(summary.bad.end(), part.bad.begin(), part.bad.end());
-      if (summary.cells.empty())
-        summary.cells.reserve((part.windows.size() + 1) * part.layout.size() * shares.size());
-      std::ranges::move(part.cells, std::back_inserter(summary.cells));
-      std::ranges::copy(part.integers, std::back_inserter(summary.integers));
-      std::ranges::copy(part.spared, std::back_inserter(summary.spared));
-      summary.lacks_partly_bad |= part.lacks_partly_bad;
-    }
-  }
-  for (auto& [sensor, summary] : sensors) whole.sensors.push_back(std::move(summary));
-  return whole;
-}
 
 }  // namespace
 
@@ -423,7 +464,11 @@ Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const SummaryQu
                       sources.before.loaded->latest.rows().sensor)
         .run(sources);
   };
-  return joined(TRY(in_shares<SummaryAnswer>(sources, shares, summarize)));
+  if (!query.takes_parts) return joined(TRY(in_shares<SummaryAnswer>(sources, shares, summarize)));
+  const auto encode = [&](std::size_t share, Tree& tree) -> Result<EncodedShare> {
+    return EncodedShare(TRY(summarize(share, tree)));
+  };
+  return joined(TRY(in_shares<EncodedShare>(sources, shares, encode)));
 }
 
 }  // namespace freezeframe::storage

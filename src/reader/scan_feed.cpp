@@ -15,10 +15,6 @@ constexpr std::size_t page_records_min = 1 << 10;
 constexpr std::size_t page_growth = 2;
 constexpr std::size_t run_bytes_min = 256 << 10;
 
-// A replica that was passed over may have been held up only for a moment. Trying a silent one costs
-// a tenth of a second, and so many pages take about a second.
-constexpr std::size_t answers_between_tries = 1024;
-
 }  // namespace
 
 ScanFeed::ScanFeed(Question first)
@@ -32,12 +28,7 @@ ScanFeed::ScanFeed(Question first)
 void ScanFeed::on_page(Place piece, const Answer& answer, std::shared_ptr<const ScanPage> page) {
   const auto& range = std::get<RangeAnswer>(answer.content.body);
   has_runs_ = range.runs.has_value();
-  if (++answers_ % answers_between_tries == 0) sources_ = question_.roster;
-  if (piece->source && piece->source != answer.from) {
-    RARE_PATH("scan: passed over a replica");
-    sources_.erase(std::remove(sources_.begin(), sources_.end(), *piece->source), sources_.end());
-  }
-  if (!contains(sources_, answer.from)) sources_.push_back(answer.from);
+  sources_.on_answer(piece->source, answer.from);
   piece->page = std::move(page);
   if (range.next) add_pieces(piece, range);
 }
@@ -55,9 +46,9 @@ void ScanFeed::add_pieces(Place piece, const RangeAnswer& answer) {
 
 // The node checks what it reads, so the bytes were most likely spoilt on their way.
 void ScanFeed::on_damaged(Place piece, NodeId from) {
+  sources_.on_answer(piece->source, from);
+  sources_.pass_over(from);
   *piece = {.after = piece->after, .to = piece->to, .needs_records = true};
-  if (sources_.size() > 1)
-    sources_.erase(std::remove(sources_.begin(), sources_.end(), from), sources_.end());
 }
 
 std::shared_ptr<const ScanPage> ScanFeed::take_next() {
@@ -66,13 +57,6 @@ std::shared_ptr<const ScanPage> ScanFeed::take_next() {
   pieces_.pop_front();
   depth_ = std::min(depth_ * depth_growth, depth_max);
   return page;
-}
-
-NodeId ScanFeed::least_busy() const {
-  return std::ranges::min(sources_, {}, [this](NodeId node) {
-    return std::ranges::count_if(
-        pieces_, [=](const Piece& piece) { return piece.source == node && !piece.page; });
-  });
 }
 
 std::optional<ScanFeed::Request> ScanFeed::next_request(const Allowance& allowance) {
@@ -87,7 +71,7 @@ std::optional<ScanFeed::Request> ScanFeed::next_request(const Allowance& allowan
   }
   if (piece == pieces_.end()) return std::nullopt;
   piece->is_asked = true;
-  if (has_runs_ || piece->needs_records) piece->source = least_busy();
+  if (has_runs_ || piece->needs_records) piece->source = sources_.choose();
   whole.records_max = std::clamp(std::min(allowance.records, page_growth * whole.records_max),
                                  page_records_min, std::size_t{page_records_max});
   Request request{piece, question_, piece->source};

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "reader/page_sources.h"
 #include "reader/scan_page.h"
 
 namespace freezeframe::reads {
@@ -48,15 +49,13 @@ class ScanFeed {
 
  private:
   void add_pieces(Place piece, const RangeAnswer& answer);
-  NodeId least_busy() const;
 
   Question question_;
   std::shared_ptr<const ChannelPlan> plan_;
   std::list<Piece> pieces_;  // In order, from the first that has not been taken.
   bool has_runs_ = false;    // The last answer had.
   std::size_t depth_ = 1;    // It grows as pages are taken, since a consumer may want only one.
-  Nodes sources_;            // Those that have answered when they were asked.
-  std::size_t answers_ = 0;
+  PageSources sources_;
 };
 
 }  // namespace freezeframe::reads

@@ -6,70 +6,155 @@
 
 #include "base/fail.h"
 #include "base/scaling.h"
+#include "query/summary_parts.h"
 #include "reader/gatherer.h"
+#include "reader/page_sources.h"
 
 namespace freezeframe::reads {
 namespace {
 
-// Further pages are asked of many groups at once, or only one would be at work. Each takes up to
-// 8 MB, so no more than this many are held ahead.
+// Further pages are asked of many replicas at once, or only one would be at work. Each takes about
+// 4 MB, so no more than this many are on their way or held ahead: in all, and for each group.
 constexpr std::size_t pages_ahead_max = 48;
+constexpr std::size_t pages_ahead_of_a_group = 6;
 
-// One group's sensors, in order.
-class Feed {
+// The sensors of one page, one at a time.
+class SummaryPage {
  public:
-  explicit Feed(Question question) : question_(std::move(question)) {}
+  SummaryPage() = default;
+  explicit SummaryPage(Answer answer) : answer_(std::move(answer)) {}
 
-  Result<> take(Answer answer) {
-    auto* page = std::get_if<SummaryAnswer>(&answer.content.body);
-    const auto is_sound = [](const SensorSummary& summary) {
-      return summary.cells.size() == summary.windows.size() * summary.layout.size() &&
-             summary.bad.size() == summary.windows.size() &&
-             (summary.spared.empty() || summary.spared.size() == summary.cells.size()) &&
-             (summary.integers.empty() || summary.integers.size() == summary.cells.size());
-    };
-    if (page == nullptr || !std::ranges::all_of(page->sensors, is_sound)) return malformed(answer);
-    std::get<SummaryQuery>(question_.query).after = page->next;
-    if (!page->sensors.empty()) pages_.push_back(std::move(page->sensors));
-    return {};
-  }
-
-  const Question& question() const { return question_; }
-  // Empty once it has taken its last page.
-  std::optional<SensorId> reached() const { return std::get<SummaryQuery>(question_.query).after; }
-  bool is_dry() const { return pages_.empty() && reached(); }
-  std::size_t pages_ahead() const { return std::max<std::size_t>(pages_.size(), 1) - 1; }
-
-  SensorSummary* head() { return pages_.empty() ? nullptr : &pages_.front()[next_]; }
-  void pop() {
-    if (++next_ < pages_.front().size()) return;
-    pages_.pop_front();
-    next_ = 0;
+  // Returns false at the end.
+  Result<bool> next(SensorSummary& into) {
+    auto* page = std::get_if<SummaryAnswer>(&answer_.content.body);
+    if (page == nullptr) return false;
+    if (taken_ < page->sensors.size()) {
+      into = std::move(page->sensors[taken_++]);
+      return is_sound(into) ? Result<bool>(true) : malformed(answer_);
+    }
+    codec::Reader in(page->parts.span().subspan(offset_));
+    if (in.at_end()) return false;
+    in.get(into);
+    if (!in.ok() || !is_sound(into)) return malformed(answer_);
+    while (!in.at_end() && sensor_in(in) == into.sensor) {
+      in.get(part_);
+      if (!in.ok() || !is_sound(part_)) return malformed(answer_);
+      TRY(storage::append_windows(into, part_));
+    }
+    offset_ = page->parts.size() - in.left();
+    return is_sound(into) ? Result<bool>(true) : malformed(answer_);
   }
 
  private:
-  Question question_;  // For its next page.
-  std::deque<std::vector<SensorSummary>> pages_;
-  std::size_t next_ = 0;
+  static SensorId sensor_in(codec::Reader part) {
+    part.take(sizeof(std::uint32_t));  // Its length.
+    return part.next<SensorId>();
+  }
+
+  static bool is_sound(const SensorSummary& summary) {
+    return summary.cells.size() == summary.windows.size() * summary.layout.size() &&
+           summary.bad.size() == summary.windows.size() &&
+           (summary.spared.empty() || summary.spared.size() == summary.cells.size()) &&
+           (summary.integers.empty() || summary.integers.size() == summary.cells.size());
+  }
+
+  Answer answer_;
+  std::size_t taken_ = 0;
+  std::size_t offset_ = 0;
+  SensorSummary part_;
 };
 
-Result<> top_up(std::vector<Feed>& feeds, const AskPages& ask) {
-  while (std::ranges::any_of(feeds, &Feed::is_dry)) {
-    std::vector<Feed*> asked;
-    std::size_t ahead = 0;
-    for (Feed& feed : feeds) {
-      if (feed.reached()) asked.push_back(&feed);
-      ahead += feed.pages_ahead();
-    }
-    std::ranges::sort(asked, {},
-                      [](Feed* feed) { return std::pair(!feed->is_dry(), feed->reached()); });
-    asked.resize(std::min(asked.size(), 1 + pages_ahead_max - std::min(ahead, pages_ahead_max)));
-    std::vector<Question> questions;
-    std::ranges::transform(asked, std::back_inserter(questions), &Feed::question);
-    std::vector<Answer> answers = TRY(ask(questions));
-    for (std::size_t i = 0; i < asked.size(); ++i) TRY(asked[i]->take(std::move(answers[i])));
+// One group's sensors, in order. A full page shows how many fit one, so the rest are dealt into
+// pieces of as many, which can be asked for together.
+class SummaryFeed {
+ public:
+  SummaryFeed(Question question, const AskPage& ask)
+      : question_(std::move(question)), ask_(ask), sources_(question_.roster) {}
+
+  Result<> start(Answer answer) {
+    TRY(open({*query().sensors}, std::move(answer)));
+    return pop();
   }
-  return {};
+
+  SensorSummary* head() { return has_head_ ? &head_ : nullptr; }
+
+  Result<> pop() {
+    while (!(has_head_ = TRY(page_.next(head_))) && !pieces_.empty()) {
+      if (!pieces_.front().source) ask_for(pieces_.front());
+      const Piece piece = std::move(pieces_.front());
+      pieces_.pop_front();
+      --ahead_;
+      TRY(open(piece, TRY(piece.await())));
+    }
+    return {};
+  }
+
+  std::size_t pages_ahead() const { return ahead_; }
+
+  // The first sensor of the piece that it would ask for next.
+  std::optional<SensorId> wanted() const {
+    if (ahead_ >= pages_ahead_of_a_group || ahead_ == pieces_.size()) return std::nullopt;
+    return std::ranges::find(pieces_, std::nullopt, &Piece::source)->sensors.front();
+  }
+
+  void ask_next() { ask_for(*std::ranges::find(pieces_, std::nullopt, &Piece::source)); }
+
+ private:
+  struct Piece {
+    std::vector<SensorId> sensors;
+    std::optional<NodeId> source;  // Once it has been asked for.
+    AwaitPage await;
+  };
+
+  const SummaryQuery& query() const { return std::get<SummaryQuery>(question_.query); }
+
+  void ask_for(Piece& piece) {
+    Question question = question_;
+    auto& own = std::get<SummaryQuery>(question.query);
+    own.sensors = piece.sensors;
+    own.channels = plan_for(own.channels, piece.sensors);
+    piece.source = sources_.choose();
+    piece.await = ask_(question, *piece.source);
+    ++ahead_;
+  }
+
+  Result<> open(const Piece& piece, Answer answer) {
+    const auto* page = std::get_if<SummaryAnswer>(&answer.content.body);
+    if (page == nullptr) return malformed(answer);
+    sources_.on_answer(piece.source, answer.from);
+    const std::vector<SensorId>& all = piece.sensors;
+    const auto rest = page->next ? std::ranges::upper_bound(all, *page->next) : all.end();
+    if (rest == all.begin() && rest != all.end()) return malformed(answer);
+    auto place = pieces_.begin();
+    for (auto first = rest; first != all.end(); ++place) {
+      const auto last = first + std::min(rest - all.begin(), all.end() - first);
+      place = pieces_.insert(place, {{std::exchange(first, last), last}});
+    }
+    page_ = SummaryPage(std::move(answer));
+    return {};
+  }
+
+  Question question_;
+  const AskPage& ask_;
+  PageSources sources_;
+  std::deque<Piece> pieces_;  // Those after the page at hand.
+  std::size_t ahead_ = 0;     // So many of them have been asked for.
+  SummaryPage page_;
+  SensorSummary head_;
+  bool has_head_ = false;
+};
+
+// The pieces that will be needed first go first.
+void top_up(std::deque<SummaryFeed>& feeds) {
+  std::size_t ahead = 0;
+  for (const SummaryFeed& feed : feeds) ahead += feed.pages_ahead();
+  for (; ahead < pages_ahead_max; ++ahead) {
+    const auto first = std::ranges::min_element(feeds, {}, [](const SummaryFeed& feed) {
+      return std::pair(!feed.wanted(), feed.wanted());
+    });
+    if (!first->wanted()) return;
+    first->ask_next();
+  }
 }
 
 // Of a sensor that moved, so that two groups each have some of its windows.
@@ -133,47 +218,52 @@ Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
                  .dataset = choice.shown,
                  .integers = summary.integers,
                  .lacks_partly_bad = summary.lacks_partly_bad};
-  for (const std::uint32_t window : summary.windows) {
-    result.windows.push_back({query.edge(window), query.edge(window + 1)});
-  }
-  for (std::size_t i = 0; i < summary.cells.size(); ++i) {
-    const Channel& channel = sensor->schema->channels[i % angles.size()];
-    const AngleUnit angle = angles[i % angles.size()];
-    Summary::Cell& cell = result.cells.emplace_back(
-        in_units && channel.is_scaled() ? cell_in_units(summary.cells[i], channel.scaling, angle)
-                                        : cell_of(summary.cells[i], angle));
-    cell.bad = summary.bad[i / angles.size()] - (summary.spared.empty() ? 0 : summary.spared[i]);
+  result.windows.reserve(summary.windows.size());
+  result.cells.reserve(summary.cells.size());
+  for (std::size_t place = 0; place < summary.windows.size(); ++place) {
+    const std::uint32_t window = summary.windows[place];
+    const bool follows = place > 0 && summary.windows[place - 1] + 1 == window;
+    result.windows.push_back(
+        {follows ? result.windows.back().to : query.edge(window), query.edge(window + 1)});
+    for (std::size_t own = 0; own < angles.size(); ++own) {
+      const Channel& channel = sensor->schema->channels[own];
+      const std::size_t i = result.cells.size();
+      Summary::Cell& cell = result.cells.emplace_back(
+          in_units && channel.is_scaled()
+              ? cell_in_units(summary.cells[i], channel.scaling, angles[own])
+              : cell_of(summary.cells[i], angles[own]));
+      cell.bad = summary.bad[place] - (summary.spared.empty() ? 0 : summary.spared[i]);
+    }
   }
   return result;
 }
 
-Result<> merge_summaries(Parts parts, const Choice& choice, const AskPages& ask,
+Result<> merge_summaries(Parts parts, const Choice& choice, const AskPage& ask,
                          const std::function<Result<>(const Summary&)>& each) {
   if (parts.empty()) return {};
   const SummaryQuery query = std::get<SummaryQuery>(parts.front().question.query);
-  std::vector<Feed> feeds;
-  for (Part& part : parts) TRY(feeds.emplace_back(part.question).take(std::move(part.answer)));
+  std::deque<SummaryFeed> feeds;
+  for (Part& part : parts)
+    TRY(feeds.emplace_back(part.question, ask).start(std::move(part.answer)));
 
-  for (;;) {
-    TRY(top_up(feeds, ask));
-    std::optional<SensorId> least;
-    for (Feed& feed : feeds) {
+  for (std::vector<SummaryFeed*> least;; least.clear()) {
+    top_up(feeds);
+    for (SummaryFeed& feed : feeds) {
       const SensorSummary* head = feed.head();
-      if (head != nullptr && (!least || head->sensor < *least)) least = head->sensor;
+      if (head == nullptr || (!least.empty() && head->sensor > least[0]->head()->sensor)) continue;
+      if (!least.empty() && head->sensor < least[0]->head()->sensor) least.clear();
+      least.push_back(&feed);
     }
-    if (!least) return {};
+    if (least.empty()) return {};
 
-    std::optional<SensorSummary> whole;
-    for (Feed& feed : feeds) {
-      SensorSummary* head = feed.head();
-      if (head == nullptr || head->sensor != *least) continue;
-      if (whole && whole->layout != head->layout) {
-        return fail(ErrorCode::failed, "sensor {} has two sets of channels", raw(*least));
-      }
-      whole = whole ? join(*whole, *head) : std::move(*head);
-      feed.pop();
+    SensorSummary& whole = *least[0]->head();
+    for (SummaryFeed* other : std::span(least).subspan(1)) {
+      if (whole.layout != other->head()->layout)
+        return fail(ErrorCode::failed, "sensor {} has two sets of channels", raw(whole.sensor));
+      whole = join(whole, *other->head());
     }
-    TRY(each(TRY(present(*whole, query, choice))));
+    TRY(each(TRY(present(whole, query, choice))));
+    for (SummaryFeed* feed : least) TRY(feed->pop());
   }
 }
 

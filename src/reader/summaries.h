@@ -7,10 +7,12 @@
 
 namespace freezeframe::reads {
 
-using AskPages = std::function<Result<std::vector<Answer>>(const std::vector<Question>&)>;
+// Asks for a page, and gives the call that waits for it.
+using AwaitPage = std::function<Result<Answer>()>;
+using AskPage = std::function<AwaitPage(const Question&, NodeId first_choice)>;
 
 // `parts` has each group's first page, and `ask` gets further ones, side by side.
-Result<> merge_summaries(Parts parts, const Choice& choice, const AskPages& ask,
+Result<> merge_summaries(Parts parts, const Choice& choice, const AskPage& ask,
                          const std::function<Result<>(const Summary&)>& each);
 
 // One sensor's cells as the caller gets them.

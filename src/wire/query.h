@@ -148,6 +148,7 @@ struct SummaryQuery {
   Revision revision;
   ChannelPlan channels;
   std::vector<GivenWay> given_way;
+  bool takes_parts = false;  // Of the answer.
 
   // Window i is (edge(i), edge(i + 1)]. Lengths differ by a nanosecond at most.
   Instant edge(std::uint32_t window) const;
@@ -252,6 +253,9 @@ struct SensorSummary {
 struct SummaryAnswer {
   std::vector<SensorSummary> sensors;  // By id. Only those with a record in the span.
   std::optional<SensorId> next;        // All up to here have been given. Empty on the last page.
+  // In place of `sensors`: encoded ones, end to end, by id. A sensor may have several, each with
+  // later windows. Workers encode them, and the reader decodes one sensor's at a time.
+  SharedBytes parts;
 };
 
 // Some of the sensor's records stamped after `after` may be in `group`.

@@ -16,6 +16,8 @@ class Block {
  public:
   explicit Block(TreeFile& file) : file_(file), contents_(file.contents()) {}
 
+  const FileContents& contents() const { return contents_; }
+
   Result<Records> picture(Instant at, const Selection& selection);
   Result<DigestSum> digest(Instant at);
 

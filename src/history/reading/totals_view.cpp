@@ -53,11 +53,10 @@ class TotalsParser {
 
 }  // namespace
 
-void TotalsView::get_bounds(std::size_t channel, Aggregate& into) const {
-  codec::Reader in(channels[channel].subspan(sizeof(std::uint32_t)));
-  in.get(into.count);
-  in.get(into.min);
-  in.get(into.max);
+ChannelBounds TotalsView::bounds_of(std::size_t channel) const {
+  codec::Reader in(channels[channel]);
+  in.take(sizeof(std::uint32_t) + sizeof(Aggregate::count));
+  return {in.next<double>(), in.next<double>()};
 }
 
 Result<> TotalsView::get(std::size_t channel, Aggregate& into) const {

@@ -2,7 +2,7 @@
 // them all would take most of its time.
 #pragma once
 
-#include "history/blocks/index.h"
+#include "history/blocks/bounds.h"
 
 namespace freezeframe::storage {
 
@@ -16,8 +16,7 @@ struct TotalsView {
   std::optional<std::uint64_t> bad;
   std::optional<Coverage> coverage;
 
-  // Only the count, the least and the greatest.
-  void get_bounds(std::size_t channel, Aggregate& into) const;
+  ChannelBounds bounds_of(std::size_t channel) const;
   Result<> get(std::size_t channel, Aggregate& into) const;
 };
 
