@@ -19,12 +19,10 @@ Result<std::vector<T>> in_shares(Sources& sources, std::size_t count, Work work)
   return all;
 }
 
-// The same, with `work(sensors, tree)` for up to 8 shares of the sensors. Each share opens the
-// files for itself, so there is only one unless it has some `blocks` or many sensors to go through.
+// The same, with `work(sensors, tree)` for up to 8 shares of at least so many sensors.
 template <class T, class Work>
 Result<std::vector<T>> in_sensor_shares(Sources& sources, std::span<const SensorId> sensors,
-                                        double blocks, Work work) {
-  const std::size_t sensors_min = blocks >= 8 ? 1 : 64;
+                                        Work work, std::size_t sensors_min = 8) {
   const std::size_t count = std::clamp<std::size_t>(sensors.size() / sensors_min, 1, 8);
   const auto first_of = [&](std::size_t share) {
     return sensors.begin() + static_cast<std::ptrdiff_t>(share * sensors.size() / count);

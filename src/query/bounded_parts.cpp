@@ -27,7 +27,8 @@ Result<std::vector<BoundedRoot>> bounded_roots(Sources& sources, Instant after, 
   return roots;
 }
 
-double blocks_in(const std::vector<BoundedRoot>& roots, Instant after, Instant through) {
+std::size_t sensors_in_a_share(const std::vector<BoundedRoot>& roots, Instant after,
+                               Instant through) {
   double blocks = 0;
   for (const auto& [file, bounds] : roots) {
     const std::chrono::duration<double> within =
@@ -37,7 +38,7 @@ double blocks_in(const std::vector<BoundedRoot>& roots, Instant after, Instant t
     const double share = is_open ? within >= 10s : within / (file.to - file.from);
     blocks += share * std::pow(HistoryShape().fanout, file.level);
   }
-  return blocks;
+  return blocks >= 8 ? 1 : 64;
 }
 
 Result<std::vector<BoundedBatches>> bounded_batches(Sources& sources) {

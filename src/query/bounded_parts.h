@@ -15,8 +15,10 @@ struct BoundedRoot {
 Result<std::vector<BoundedRoot>> bounded_roots(Sources& sources, Instant after, Instant through,
                                                const Selection& sensors);
 
-// About how many blocks they have in (after, through].
-double blocks_in(const std::vector<BoundedRoot>& roots, Instant after, Instant through);
+// Each share of a read opens the files for itself, so a short read is worth sharing out only if it
+// has many sensors.
+std::size_t sensors_in_a_share(const std::vector<BoundedRoot>& roots, Instant after,
+                               Instant through);
 
 struct BoundedBatches {
   std::vector<BatchRef> batches;

@@ -377,13 +377,13 @@ Result<SharePage> tree_page(Sources& sources, RangeQuery query,
                             const Interruptions& interruptions) {
   const std::vector<BoundedRoot> roots =
       TRY(bounded_roots(sources, start_of(query), query.to, query.sensors));
-  const double blocks = blocks_in(roots, start_of(query), query.to);
+  const auto scan = [&](Selection sensors, Tree& tree) {
+    RangeQuery part = query;
+    part.sensors = std::move(sensors);
+    return ChangeScan(tree, part, interruptions).in_tree(roots);
+  };
   const std::vector<SharePage> shares = TRY(in_sensor_shares<SharePage>(
-      sources, *query.sensors, blocks, [&](Selection sensors, Tree& tree) {
-        RangeQuery part = query;
-        part.sensors = std::move(sensors);
-        return ChangeScan(tree, part, interruptions).in_tree(roots);
-      }));
+      sources, *query.sensors, scan, sensors_in_a_share(roots, start_of(query), query.to)));
   for (const SharePage& share : shares) query.to = std::min(query.to, share.through);
   // A share that was cut short fills a page, so this one ends no later than that share does.
   PageBuilder builder(query);

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <deque>
 
-#include "base/fail.h"
+#include "base/codec.h"
 #include "base/scaling.h"
 #include "query/summary_parts.h"
 #include "reader/gatherer.h"
@@ -94,10 +94,10 @@ class SummaryFeed {
   // The first sensor of the piece that it would ask for next.
   std::optional<SensorId> wanted() const {
     if (ahead_ >= pages_ahead_of_a_group || ahead_ == pieces_.size()) return std::nullopt;
-    return std::ranges::find(pieces_, std::nullopt, &Piece::source)->sensors.front();
+    return std::ranges::find(pieces_, std::optional<NodeId>(), &Piece::source)->sensors.front();
   }
 
-  void ask_next() { ask_for(*std::ranges::find(pieces_, std::nullopt, &Piece::source)); }
+  void ask_next() { ask_for(*std::ranges::find(pieces_, std::optional<NodeId>(), &Piece::source)); }
 
  private:
   struct Piece {

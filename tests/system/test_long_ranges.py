@@ -19,7 +19,7 @@ SPAN = START + 1234 * MS + 1, END - 4321 * MS
 CHANNELS: dict[str, dict[str, str]] = {
     "even": {"v": "float32", "w": "float64"}, "twin": {"v": "float32", "w": "float64"},
     "uneven": {"v": "float32", "w": "float64"}, "scaled": {"w": "int16", "on": "bool"},
-    "slow": {"v": "float32", "word": "S4"}}
+    "slow": {"v": "float32", "word": "V8"}}
 
 Written = dict[str, dict[str, Any]]
 
@@ -62,7 +62,7 @@ def check(table: Mapping[str, Any], written: Written, order: str) -> None:
             values = table[channel][own]
             assert (np.ma.getmaskarray(values) == (channel not in columns)).all(), (name, channel)
             if channel in columns:
-                wanted = columns[channel].astype(str) if channel == "word" else columns[channel]
+                wanted = columns[channel].astype(values.dtype)
                 assert np.array_equal(np.ma.getdata(values), wanted), (name, channel)
     if order == "time":
         assert np.array_equal(np.lexsort((ids, stamps)), np.arange(len(stamps)))
