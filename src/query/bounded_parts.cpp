@@ -27,18 +27,21 @@ Result<std::vector<BoundedRoot>> bounded_roots(Sources& sources, Instant after, 
   return roots;
 }
 
-std::size_t sensors_in_a_share(const std::vector<BoundedRoot>& roots, Instant after,
-                               Instant through) {
-  double blocks = 0;
-  for (const auto& [file, bounds] : roots) {
+std::size_t sensors_in_a_share(const Base& base, Instant after, Instant through) {
+  constexpr double bytes_of_a_long_read = 32 << 20;
+  double all = 0;
+  double read = 0;
+  for (const FileRef& root : base.roots) {
     const std::chrono::duration<double> within =
-        std::min(through, file.to) - std::max(after, file.from);
+        std::max(std::min(through, root.to) - std::max(after, root.from), Duration());
     // An archive's first and last roots reach to the ends of time.
-    const bool is_open = file.from == beginning_of_time || file.to == end_of_time;
-    const double share = is_open ? within >= 10s : within / (file.to - file.from);
-    blocks += share * std::pow(HistoryShape().fanout, file.level);
+    const bool is_open = root.from == beginning_of_time || root.to == end_of_time;
+    const double blocks = std::pow(HistoryShape().fanout, root.level);
+    all += blocks;
+    if (within >= (is_open ? 10s : 1ns))
+      read += blocks * (is_open ? 1 : within / (root.to - root.from));
   }
-  return blocks >= 8 ? 1 : 64;
+  return read * static_cast<double>(base.tree_bytes) > all * bytes_of_a_long_read ? 1 : 64;
 }
 
 Result<std::vector<BoundedBatches>> bounded_batches(Sources& sources) {

@@ -17,8 +17,7 @@ Result<std::vector<BoundedRoot>> bounded_roots(Sources& sources, Instant after, 
 
 // Each share of a read opens the files for itself, so a short read is worth sharing out only if it
 // has many sensors.
-std::size_t sensors_in_a_share(const std::vector<BoundedRoot>& roots, Instant after,
-                               Instant through);
+std::size_t sensors_in_a_share(const Base& base, Instant after, Instant through);
 
 struct BoundedBatches {
   std::vector<BatchRef> batches;

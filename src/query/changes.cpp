@@ -383,7 +383,8 @@ Result<SharePage> tree_page(Sources& sources, RangeQuery query,
     return ChangeScan(tree, part, interruptions).in_tree(roots);
   };
   const std::vector<SharePage> shares = TRY(in_sensor_shares<SharePage>(
-      sources, *query.sensors, scan, sensors_in_a_share(roots, start_of(query), query.to)));
+      sources, *query.sensors, scan,
+      sensors_in_a_share(sources.tree.base(), start_of(query), query.to)));
   for (const SharePage& share : shares) query.to = std::min(query.to, share.through);
   // A share that was cut short fills a page, so this one ends no later than that share does.
   PageBuilder builder(query);

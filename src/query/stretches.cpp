@@ -123,7 +123,7 @@ Result<Share> in_tree(Sources& sources, const RangeQuery& query) {
   const auto scan = [&, through = whole.through](const Selection& sensors, Tree& tree) {
     return TreeScan(tree, query, through).run(roots, sensors);
   };
-  const std::size_t least = sensors_in_a_share(roots, start_of(query), whole.through);
+  const std::size_t least = sensors_in_a_share(sources.tree.base(), start_of(query), whole.through);
   for (const Share& share : TRY(in_sensor_shares<Share>(sources, *query.sensors, scan, least))) {
     whole.stretches.insert(whole.stretches.end(), share.stretches.begin(), share.stretches.end());
     whole.through = std::min(whole.through, share.through);

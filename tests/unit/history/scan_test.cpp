@@ -24,6 +24,21 @@ Records by_sensor(const Records& records) {
   return in_order(records, order);
 }
 
+// Both groups here may have a record at one position, which two real ones never do.
+Records with_ties_by_content(const Records& records) {
+  std::vector<std::uint32_t> order(records.size());
+  std::iota(order.begin(), order.end(), 0);
+  const auto content = [&](std::size_t row) {
+    return encoded(in_order(records, {std::uint32_t(row)}));
+  };
+  for (std::size_t row = 1; row < records.size(); ++row) {
+    if (position_of(records, row - 1) == position_of(records, row) &&
+        content(row) < content(row - 1))
+      std::swap(order[row - 1], order[row]);
+  }
+  return in_order(records, order);
+}
+
 // Two groups, each with blocks of both formats and a log. Answers come in any order.
 class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dispatcher {
  protected:
@@ -108,7 +123,7 @@ class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dis
         query.after = answer.next;
       } while (query.after);
     }
-    return in_order(all, range_order(all));
+    return with_ties_by_content(in_order(all, range_order(all)));
   }
 
   // A table's way to the same rows, as far as it can be taken.
@@ -153,7 +168,7 @@ class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dis
       check_as_columns(window, own);
       all.append(own, 0, own.size());
     }
-    return all;
+    return with_ties_by_content(all);
   }
 
   void check_scans(int count) {
