@@ -21,6 +21,7 @@ CHANNELS: dict[str, dict[str, str]] = {
     "uneven": {"v": "float32", "w": "float64"}, "scaled": {"w": "int16", "on": "bool"},
     "slow": {"v": "float32", "word": "V8"}}
 
+masked: Any = np.ma  # NumPy 1.24 gives it no types.
 Written = dict[str, dict[str, Any]]
 
 
@@ -60,16 +61,16 @@ def check(table: Mapping[str, Any], written: Written, order: str) -> None:
         assert np.array_equal(stamps[own], columns["stamp"]), name
         for channel in set(table) - {"sensor", "stamp", "time", "flags"}:
             values = table[channel][own]
-            assert (np.ma.getmaskarray(values) == (channel not in columns)).all(), (name, channel)
+            assert (masked.getmaskarray(values) == (channel not in columns)).all(), (name, channel)
             if channel in columns:
                 wanted = columns[channel].astype(values.dtype)
-                assert np.array_equal(np.ma.getdata(values), wanted), (name, channel)
+                assert np.array_equal(masked.getdata(values), wanted), (name, channel)
     if order == "time":
         assert np.array_equal(np.lexsort((ids, stamps)), np.arange(len(stamps)))
 
 
 def joined(chunks: list[Any]) -> dict[str, Any]:
-    return {name: (np.concatenate if name in ("sensor", "stamp", "time") else np.ma.concatenate)(
+    return {name: (np.concatenate if name in ("sensor", "stamp", "time") else masked.concatenate)(
         [chunk[name] for chunk in chunks]) for name in chunks[0].columns}
 
 
@@ -87,7 +88,7 @@ def test_every_way_has_every_record(trio: Cluster, written: Written) -> None:
         store.range(*SPAN, dataset="d", order="sensor")
 
     t0, t1 = (f"@{each}" for each in SPAN)
-    options = {"dataset": "d", "sensors": "s*", "order": "stored", "format": "csv"}
+    options: dict[str, Any] = {"dataset": "d", "sensors": "s*", "order": "stored", "format": "csv"}
     site = Site(trio)
     printed = trio("range", t0, t1, *(f"--{key}={each}" for key, each in options.items())).stdout
     for text in (printed, site.get("range", t0=t0, t1=t1, **options)):
