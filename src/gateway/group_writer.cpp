@@ -94,6 +94,8 @@ void GroupWriter::keep(std::uint32_t index, const Offer& offer, std::uint32_t fl
 
 void GroupWriter::take_with_care(std::uint32_t index, const Offer& given, std::uint32_t flags,
                                  Instant base) {
+  Offer offer = given;
+  offer.flags = flags;
   base = nearest_stampable(base);
   // Most such have only been overtaken, and there is nothing to judge of their arrival.
   if (flowing_ && !context_.leap_midnight && (flags & own_flags) == 0 &&
@@ -101,8 +103,6 @@ void GroupWriter::take_with_care(std::uint32_t index, const Offer& given, std::u
       live_.reorder(index, given, flags, base, context_.arrival())) {
     return cut_if_full();
   }
-  Offer offer = given;
-  offer.flags = flags;
   // A free-running clock knows nothing of a leap second, and counts straight through it.
   if (context_.leap_midnight && (flags & flag::corrected) != 0 && base <= group_.drafts.seal()) {
     offer.flags |= flag::leap_second;
