@@ -162,8 +162,8 @@ def holds(count: int) -> str:
 def sensors(count: int) -> str:
     with cluster(2) as (folder, nodes), contextlib.ExitStack() as stack:
         def start(*words: object) -> subprocess.Popen[str]:
-            child = subprocess.Popen([PROGRAM, *map(str, words)], stdout=subprocess.PIPE,
-                                     stderr=subprocess.DEVNULL, text=True)
+            child = subprocess.Popen([PROGRAM, *map(str, words)], stdin=subprocess.PIPE,
+                                     stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
             stack.callback(child.wait)
             stack.callback(child.terminate)
             return child
@@ -172,7 +172,7 @@ def sensors(count: int) -> str:
             ff("sensors", *(f"p{nth}" for nth in range(first, min(first + 100_000, count))),
                "--add", "v")
         with open(folder / "gateway.toml", "w") as config:
-            devices = subprocess.Popen([PROGRAM, "simulate", "--c37118", f"{HOST}:{PORT + 900}",
+            devices = subprocess.Popen([PROGRAM, "simulate", "--c37118", f"{HOST}:{PORT + 100}",
                                         "--devices", "20", "--rate", "30"], stdout=config,
                                        stderr=subprocess.DEVNULL)
         stack.callback(devices.wait)
@@ -188,12 +188,20 @@ def sensors(count: int) -> str:
         time.sleep(3)
         after = copy.stat()
         written = after.st_size - (before.st_size if after.st_ino == before.st_ino else 0)
-        edit = "hold", "add", "now", "now", "--why", "a probe"
-        calm = seconds(*edit)
+        script = start("write", "--wait", "60s")
+
+        def register(name: str) -> float:
+            assert script.stdin and script.stdout
+            began = time.monotonic()
+            print(json.dumps({"sensor": name, "values": {"v": 1}}), file=script.stdin, flush=True)
+            script.stdout.readline()
+            return time.monotonic() - began
+
+        register("first")
         os.kill(writer_of(nodes)["pid"], signal.SIGKILL)
-        failing_over = seconds(*edit)
-    return (f"a gateway writes {written} bytes for a retag; a command's edit takes {calm:.2f} s, "
-            f"and {failing_over:.2f} s just after the writer is killed")
+        failover = register("second")
+    return (f"a gateway writes {written} bytes for a retag; a new sensor is saved {failover:.2f} s "
+            "after the writer is killed")
 
 
 CASES: dict[str, Callable[[int], str]] = {each.__name__: each
