@@ -521,6 +521,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [`late` silently lacked the entries that a restore had lost](late-silently-lacked-entries.md)
 - [Live Sampled Values behind a queue got the wrong second](live-samples-behind-a-queue-got-the-wrong-second.md)
 - [Losses that earlier runs left unexplained](losses-that-were-never-explained.md)
+- [Lost labels changed stable pictures](lost-labels-changed-stable-pictures.md)
 - [Many slow sensors swelled the index](slow-sensors-swell-the-index.md)
 - [Memory stayed at its peak after a stall](memory-stayed-at-its-peak.md)
 - [Missing replicas looked healthy](missing-replicas-looked-healthy.md)
