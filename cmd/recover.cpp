@@ -96,6 +96,7 @@ Result<> get_consent(const Options& options, const Waits& waits) {
   fmt::print(stderr, "\n");
   for (const auto& [id, nodes] : waits.helped) {
     const Group& group = waits.survey.catalog->groups.at(id);
+    TRY(check_missing_are_unheard(waits.survey, group));
     TRY(check_can_mark_loss(waits.survey, group));
     fmt::print(stderr, "{}.\n", foresee_loss(group, waits.survey.status.at(id)));
   }
@@ -109,10 +110,12 @@ Result<> get_consent(const Options& options, const Waits& waits) {
 ClusterStatus ask_for_trust(Admin& admin, std::map<GroupId, Nodes> waiting, const Waits& waits) {
   ClusterStatus answers;
   for (const auto& [id, nodes] : waits.helped) {
-    Amend amend{.trust_disks = true, .clock = wall_now()};
+    const Group& known = waits.survey.catalog->groups.at(id);
+    const Duration lead = lead_of_other_groups(waits.survey, known);
+    Amend amend{.trust_disks = true, .clock = wall_now() + lead};
     if (waits.stand_ins.contains(id)) amend.stand_ins = waits.stand_ins.at(id);
-    amend.is_forming = waits.survey.catalog->groups.at(id).state == Group::State::forming;
-    if (amend.stand_ins.empty() && !amend.is_forming) continue;
+    amend.is_forming = known.state == Group::State::forming;
+    if (amend.stand_ins.empty() && !amend.is_forming && lead == 0ns) continue;
     if (const auto group = waiting.extract(id))
       answers.merge(admin.ask_replicas({{id, group.mapped()}}, amend, timing::answer_wait));
   }

@@ -22,6 +22,14 @@ After a restart the span starts up to 2 s before the stop, or 10 s in an idle gr
 
 **With real processes,** in the case above, 249 of the 350 pictures that a subscriber had been given kept their answers, and the other 101 were `lost`.
 
-**What is left.** The end of the span rests on clocks: if the missing replicas' clocks were ahead of every remaining one and the operator's, it ends too soon. Missing replicas that still run go on answering. A `backup` by release 0.8.0 leaves the mark out.
+**What is left.** An instant can still get two answers in three ways. Each has a rule for the cases that something shows, and a twin history for the rest: two histories in which everyone who must decide sees the same, and which need opposite decisions. The group is on nodes A, B and C, and C is the survivor.
+
+| Way | The rule | The twins |
+|---|---|---|
+| A and B were only cut off, and go on answering. | `recover` refuses while any replica that it can ask, of any group, still hears one of them. | In one history C's whole site has burnt down, and in the other it is cut off and forced. A and B see the same silence, and must go on in the first, since losing one site of the copies is a promised fault. The operator sees the same whether A and B are dead or cut off. A lease would need a third party on neither side. A reader beside A and B that has heard nothing else cannot tell either. |
+| The span ends too soon, since A and B had clocks that were ahead. | The span now also reaches the clocks and frontiers of the dataset's other groups. The clocks of C and the operator must agree within 10 s. | After the cut, A and B die in one history. In the other they reboot, with a client, at a time that is X ahead, seal up to it (C2), and die. Nothing of that reaches anyone else, and X has no bound. So the only span that is right in both never ends, which is to refuse every recovery. |
+| A and B form the old group again with C, whose disk has forgotten the recovery. | I6: C asks the other nodes. | In one history all three lose power and come back. In the other C is forced onto D and E, and its machine is then put back from an image, with a cluster file from before D and E were added. A, B and C have the same bytes in both, and must go on in the first (P2). |
+
+The third twin also holds if D and E are in the file, but were drained or switched off when the image was taken. There a wait is possible: let no disk excuse a node from its canvass. It was turned down. Every power cut would then need an operator in a cluster with two drained machines or cold spares, and what that operator does is to strike them from the file, which gives the twin above. A `backup` by release 0.8.0 leaves the mark out.
 
 **Tests.** `model/given_up.pml`; `sim --lost-site`, whose checker takes back the batches that the new branch lacks and demands that every answer which they change is marked; `test_forced_recovery.py`; `AForcedTerm.*`.

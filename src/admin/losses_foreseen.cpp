@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "group/timing.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -16,6 +17,13 @@ bool is_of_kind(DatasetKind kind, const GroupStatus& status) {
   return std::ranges::any_of(status, [kind](const auto& each) {
     return each.second.config && each.second.config->settings.kind == kind;
   });
+}
+
+// A replica that has just started lists nobody as unheard, and nor does a finished archive's.
+bool hears(const ReplicaStatus& replica, NodeId node) {
+  return is_verified(replica) && !replica.config->finished() &&
+         replica.uptime > protocol::timing::unheard_after &&
+         contains(replica.config->roster, node) && !contains(replica.unheard, node);
 }
 
 }  // namespace
@@ -56,6 +64,38 @@ Result<> check_can_mark_loss(const Survey& survey, const Group& group) {
     }
   }
   return {};
+}
+
+Result<> check_missing_are_unheard(const Survey& survey, const Group& group) {
+  for (const NodeId missing : group.roster) {
+    const auto machine = survey.nodes.find(missing);
+    if (machine != survey.nodes.end() && machine->second.running) continue;
+    for (const auto& [id, status] : survey.status) {
+      for (const auto& [node, replica] : status) {
+        if (node == missing || !hears(replica, missing)) continue;
+        return fail(ErrorCode::unsafe,
+                    "node {} of {} does not answer this command, but node {} still hears it. Mend "
+                    "the network, or switch it off",
+                    raw(missing), describe_group(group.id), raw(node));
+      }
+    }
+  }
+  return {};
+}
+
+Duration lead_of_other_groups(const Survey& survey, const Group& group) {
+  Instant latest = survey.taken_at;
+  const Dataset* dataset = survey.catalog->find(group.dataset);
+  if (dataset == nullptr || dataset->archive) return 0ns;
+  for (const GroupId id : dataset->groups) {
+    if (id == group.id) continue;
+    for (const auto& [node, replica] : survey.status.at(id)) {
+      if (!is_verified(replica)) continue;
+      latest = std::max(latest, replica.frontier);
+      if (!replica.awaits_time) latest = std::max(latest, replica.clock);
+    }
+  }
+  return latest - survey.taken_at;
 }
 
 }  // namespace freezeframe

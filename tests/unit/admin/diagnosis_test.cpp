@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/losses_foreseen.h"
+
 namespace freezeframe {
 namespace {
 
@@ -59,6 +61,33 @@ TEST_F(Diagnose, OneWrongClockOrOneDeadReplicaHoldsNothing) {
   survey.status[group].erase(NodeId{2});
   EXPECT_FALSE(diagnosis().held_by);
   EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("no answer from node 2")));
+}
+
+TEST_F(Diagnose, NoRecoveryIsForcedBesideANodeThatIsStillHeard) {
+  const Group& forced = *survey.catalog->find(group);
+  survey.nodes[NodeId{2}].running = false;
+  for (auto& [id, status] : survey.status) {
+    status.erase(NodeId{2});
+    for (auto& [node, each] : status) {
+      each.uptime = 1min;
+      each.unheard = {NodeId{2}};
+    }
+  }
+  EXPECT_TRUE(check_missing_are_unheard(survey, forced));
+  survey.status[directory_group][NodeId{1}].unheard.clear();
+  EXPECT_THAT(check_missing_are_unheard(survey, forced).error().message,
+              HasSubstr("node 1 still hears it"));
+}
+
+TEST_F(Diagnose, ASpanThatIsGivenUpReachesTheTimeOfTheOtherGroups) {
+  constexpr GroupId other{1};
+  Catalog catalog = *survey.catalog;
+  catalog.datasets["live"].groups.push_back(other);
+  survey.catalog = std::make_shared<Catalog>(catalog);
+  survey.status[other] = survey.status[group];
+  EXPECT_EQ(lead_of_other_groups(survey, catalog.groups[group]), 0ns);
+  survey.status[other][NodeId{0}].frontier = now + 1min;
+  EXPECT_EQ(lead_of_other_groups(survey, catalog.groups[group]), 1min);
 }
 
 TEST_F(Diagnose, SaysThatItTakesUnlabelledHostsToBeSeparateServers) {
