@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "group/unfetched.h"
 #include "operator.h"
 #include "text/time_text.h"
 
@@ -28,14 +29,33 @@ Result<> set_wait(const Options& options, Admin& admin) {
   return {};
 }
 
-void tell_progress(Admin& admin, const Group& group) {
+void tell_progress(Admin& admin, const Group& group, NodeId joining) {
   GroupStatus status = admin.ask_replicas({{group.id, replicas_of(group)}}, AskStatus{},
                                           timing::answer_wait)[group.id];
-  const ReplicaStatus* best = best_informed(status);
+  const std::uint64_t copied = status[joining].stored_bytes;
   fmt::print(stderr, "{}: node {} has copied {} of about {} MB\n", describe_group(group.id),
-             raw(group.replacement->joining),
-             status[group.replacement->joining].stored_bytes / 1'000'000,
-             best == nullptr ? 0 : best->stored_bytes / 1'000'000);
+             raw(joining), copied / 1'000'000, size_of_a_copy(status) / 1'000'000);
+}
+
+// One that takes a dead replica's place votes first, and then fetches the history.
+Result<> await_history(Admin& admin, GroupId id, std::size_t position) {
+  for (int checks = 1;; ++checks) {
+    const CatalogPtr catalog = TRY(admin.catalog());
+    const Group* group = catalog->find(id);
+    if (group == nullptr) return {};
+    const NodeId node = group->roster.at(position);
+    GroupStatus status =
+        admin.ask_replicas({{id, {node}}}, AskStatus{}, timing::replica_patience)[id];
+    if (!status.contains(node))
+      return fail(ErrorCode::unavailable, "node {} has taken the place in {}, but does not answer",
+                  raw(node), describe_group(id));
+    if (!has_unfetched(status[node])) return {};
+    if (status[node].full)
+      return fail(ErrorCode::no_space, "node {} has no room for the history of {}", raw(node),
+                  describe_group(id));
+    if (checks % checks_per_message == 0) tell_progress(admin, *group, node);
+    std::this_thread::sleep_for(check_every);
+  }
 }
 
 Result<> await_copy(Admin& admin, GroupId id, NodeId leaving) {
@@ -53,7 +73,7 @@ Result<> await_copy(Admin& admin, GroupId id, NodeId leaving) {
                   tried != catalog->successors.end() ? fmt::format("node {}", raw(tried->second))
                                                      : "the new one");
     }
-    if (checks % checks_per_message == 0) tell_progress(admin, group);
+    if (checks % checks_per_message == 0) tell_progress(admin, group, group.replacement->joining);
     std::this_thread::sleep_for(check_every);
   }
 }
@@ -72,13 +92,17 @@ Result<> run(const Options& options) {
   for (const auto& [id, group] : before->groups) {
     const auto position = std::ranges::find(group.roster, leaving);
     if (position == group.roster.end()) continue;
-    if (!options.no_wait) TRY(await_copy(*admin, id, leaving));
+    const auto place = static_cast<std::size_t>(position - group.roster.begin());
+    if (!options.no_wait) {
+      TRY(await_copy(*admin, id, leaving));
+      TRY(await_history(*admin, id, place));
+    }
     const CatalogPtr latest = admin->cached();
     if (latest->find(id) == nullptr) continue;
     const Group& after = latest->groups.at(id);
     const NodeId node = after.replacement && after.replacement->leaving == leaving
                             ? after.replacement->joining
-                            : after.roster.at(std::size_t(position - group.roster.begin()));
+                            : after.roster.at(place);
     listed.push_back(
         {{"group", id == directory_group ? Json("directory") : Json(id)}, {"by", node}});
     text += fmt::format("Node {} {} node {} in {}.\n", raw(node),

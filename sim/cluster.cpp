@@ -195,8 +195,13 @@ std::optional<StoreChecker::Subject> Cluster::answering(NodeId node, GroupId gro
 
 bool Cluster::caught_up(NodeId node) {
   return std::ranges::all_of(checkers_, [&](const auto& entry) {
-    return !contains(entry.second.latest().replicas(), node) || answering(node, entry.first);
+    return !contains(entry.second.latest().replicas(), node) || has_history(node, entry.first);
   });
+}
+
+bool Cluster::has_history(NodeId node, GroupId group) {
+  const auto subject = answering(node, group);
+  return subject && subject->history->keeping().unfetched.empty();
 }
 
 bool Cluster::keeps_holds(NodeId node, GroupId group) {
@@ -278,12 +283,14 @@ void Cluster::change_settings(GroupId group, Settings settings) {
         [version](const Config& config) { return config.settings.version >= version; });
 }
 
-void Cluster::replace(GroupId group, NodeId leaving, NodeId joining) {
-  world_.note("{} is to replace {} in group {}", show(joining), show(leaving), raw(group));
+void Cluster::replace(GroupId group, NodeId leaving, NodeId joining, bool at_once) {
+  world_.note("{} is to replace {} in group {}{}", show(joining), show(leaving), raw(group),
+              at_once ? ", at once" : "");
   const std::uint64_t after = checker(group).latest().replacements;
-  amend(group, {.replace = Amend::Replace{leaving, joining, after}}, [after](const Config& config) {
-    return config.replacements > after && config.next_roster.empty();
-  });
+  amend(group, {.replace = Amend::Replace{leaving, joining, after, at_once}},
+        [after](const Config& config) {
+          return config.replacements > after && config.next_roster.empty();
+        });
 }
 
 void Cluster::cancel(GroupId group, NodeId joining) {

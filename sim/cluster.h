@@ -54,8 +54,9 @@ class Cluster {
   std::optional<ReplicaStatus> status(NodeId node, GroupId group);
   std::optional<StoreChecker::Subject> answering(NodeId node, GroupId group);
 
-  // Whether the node answers for every group that counts on it.
+  // Whether the node answers for every group that counts on it, and has fetched their history.
   bool caught_up(NodeId node);
+  bool has_history(NodeId node, GroupId group);
 
   // It has the group's latest settings, and lacks nothing of their holds.
   bool keeps_holds(NodeId node, GroupId group);
@@ -76,7 +77,7 @@ class Cluster {
   // Asks for a change until a committed config shows it.
   void amend(GroupId group, const Amend& amend, std::function<bool(const Config&)> done);
   void change_settings(GroupId group, Settings settings);  // It raises their version.
-  void replace(GroupId group, NodeId leaving, NodeId joining);
+  void replace(GroupId group, NodeId leaving, NodeId joining, bool at_once = false);
   void cancel(GroupId group, NodeId joining);
   bool has_directory() const { return checkers_.contains(directory_group); }
   bool amending() { return !administrator().idle(); }

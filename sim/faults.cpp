@@ -33,13 +33,16 @@ Faults::Faults(Cluster& cluster, Reach reach)
   for (const Strike strike : all) {
     strikes_.insert(strikes_.end(), random_.pick({0, 0, 0, 1, 1, 3}), strike);
   }
+  strikes_.insert(strikes_.end(), std::ranges::count(strikes_, &Faults::replace_replica),
+                  &Faults::replace_the_dead);
   if (cluster.has_tier()) {
     strikes_.insert(strikes_.end(), random_.pick({0, 1, 3}), &Faults::spoil_tier);
     strikes_.insert(strikes_.end(), random_.pick({0, 3}), &Faults::crash_while_writing);
     // A replica that copies a base relies on the receipts, so that would be a second bad disk.
     if (random_.one_in(4)) {
-      for (const Strike strike : {&Faults::wipe_disk, &Faults::restore_old_disk,
-                                  &Faults::damage_disk, &Faults::replace_replica})
+      for (const Strike strike :
+           {&Faults::wipe_disk, &Faults::restore_old_disk, &Faults::damage_disk,
+            &Faults::replace_replica, &Faults::replace_the_dead})
         std::erase(strikes_, strike);
       strikes_.insert(strikes_.end(), 3, &Faults::harm_object);
     }
@@ -50,12 +53,14 @@ Faults::Faults(Cluster& cluster, Reach reach)
   if (cluster.has_directory()) {
     // It would undo what it had not asked for.
     std::erase(strikes_, &Faults::replace_replica);
+    std::erase(strikes_, &Faults::replace_the_dead);
     std::erase(strikes_, &Faults::change_settings);
   }
   if (reach == Reach::storage_only && random_.one_in(3)) {
     lone_victim_ = random_.pick(cluster.nodes());
     std::erase(strikes_, &Faults::lose_all_power);
     std::erase(strikes_, &Faults::maroon_two);
+    std::erase(strikes_, &Faults::replace_the_dead);
   } else if (reach == Reach::gateways_only || reach == Reach::both) {
     client_strikes_ = {&Faults::reset_connections};
     for (const Strike strike :
@@ -321,10 +326,23 @@ bool Faults::may_harm_disk(Process& process) {
   const bool other_is_bad =
       bad_disk_ != nullptr && bad_disk_ != &process &&
       (bad_disk_->drive().damaged() || !cluster_.caught_up(*bad_disk_->node()));
-  if (other_is_bad && reach_ != Reach::beyond_model) return false;
+  if (reach_ != Reach::beyond_model &&
+      (other_is_bad || (taken_for_dead_ && !history_outlives(*process.node())))) {
+    return false;
+  }
   bad_disk_ = &process;
   cluster_.excuse_disk(*process.node());
   return true;
+}
+
+// While newcomers fetch the history, each group must keep one sound copy besides this node's.
+bool Faults::history_outlives(NodeId node) {
+  return std::ranges::all_of(cluster_.checkers(), [&](const auto& group) {
+    return std::ranges::any_of(group.second.latest().roster, [&](NodeId other) {
+      return other != node && (other != taken_for_dead_ || !cluster_.amending()) &&
+             cluster_.has_history(other, group.first) && !cluster_.node(other).drive().damaged();
+    });
+  });
 }
 
 void Faults::wipe_disk(Process& victim) {
@@ -383,6 +401,20 @@ void Faults::replace_replica(Process& victim) {
   } else if (!cluster_.amending()) {
     cluster_.replace(group, random_.pick(config.roster), *victim.node());
   }
+}
+
+// As the directory does. The replica may return at any point of that.
+void Faults::replace_the_dead(Process& victim) {
+  const auto& [group, checker] = random_.pick(cluster_.checkers());
+  const Nodes roster = checker.latest().roster;
+  const NodeId dead = random_.pick(roster);
+  if (!victim.node() || contains(roster, *victim.node()) || cluster_.amending() ||
+      !history_outlives(dead)) {
+    return;
+  }
+  taken_for_dead_ = dead;
+  lose_power(cluster_.node(dead));
+  cluster_.replace(group, dead, *victim.node(), true);
 }
 
 void Faults::change_settings(Process& /*victim*/) {

@@ -43,6 +43,7 @@ class Faults {
   void restart_later(Process& process);
   void block_a_while(const Fabric::Block& block);
   bool may_harm_disk(Process& process);
+  bool history_outlives(NodeId node);
 
   // Of processes.
   void pause(Process& victim);
@@ -77,6 +78,7 @@ class Faults {
 
   // By the operator.
   void replace_replica(Process& victim);
+  void replace_the_dead(Process& victim);
   void change_settings(Process& victim);
 
   Cluster& cluster_;
@@ -94,6 +96,7 @@ class Faults {
   bool bad_time_server_ = false;
   bool had_several_wild_clocks_ = false;
   Process* bad_disk_ = nullptr;
+  std::optional<NodeId> taken_for_dead_;  // The last that was to be replaced at once.
   std::map<NodeId, std::vector<Drive::Image>> backups_;
 };
 

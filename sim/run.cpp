@@ -6,6 +6,7 @@
 #include "actors/batch_writer.h"
 #include "actors/catalog_changes.h"
 #include "actors/grid.h"
+#include "base/check.h"
 #include "node/ceiling_file.h"
 #include "node/hosted_group.h"
 #include "site_loss.h"
@@ -153,10 +154,7 @@ class Run {
   void outlive_one_node() {
     // Damage that has yet to be found, or was found just now, would be a second fault.
     std::vector<Process*>& nodes = cluster_.nodes();
-    demand("every replica", [&] {
-      return std::ranges::all_of(nodes,
-                                 [&](Process* node) { return cluster_.caught_up(*node->node()); });
-    });
+    demand_every_replica();
     const auto damaged =
         std::ranges::find_if(nodes, [](Process* node) { return node->drive().damaged(); });
     lone_stall_max_.reset();
@@ -165,6 +163,57 @@ class Run {
     victim.pause();
     demand_progress("without " + victim.name());
     victim.resume();
+  }
+
+  // R1, E7. One node dies for good. As soon as a newcomer votes in its place, another is reset,
+  // with its own disk, an old one or none. That needs no operator, and loses nothing.
+  void outlive_two_faults() {
+    constexpr GroupId group{0};
+    const GroupChecker& checker = cluster_.checker(group);
+    if (cluster_.checkers().size() > 1 || !is_live(checker) || cluster_.nodes().size() < 4) return;
+    demand_every_replica();
+    Nodes roster = checker.latest().roster;
+    const auto is_damaged = [](Process* node) { return node->drive().damaged(); };
+    if (std::ranges::any_of(cluster_.nodes(), is_damaged)) return;
+    lone_stall_max_.reset();
+    Random& random = world_.random();
+    std::swap(roster.front(), roster.at(random.below(roster.size())));
+    const NodeId newcomer = *(*std::ranges::find_if(cluster_.nodes(), [&](Process* node) {
+                               return !contains(roster, *node->node());
+                             }))->node();
+    Process& dead = cluster_.node(std::exchange(roster.front(), newcomer));
+    Process& second = cluster_.node(random.pick(roster));
+    const Drive::Image old = second.drive().image();
+    world_.note("{} dies for good", dead.name());
+    dead.kill();
+    cluster_.replace(group, *dead.node(), newcomer, true);
+    demand("three voters", [&] {
+      return !cluster_.amending() && std::ranges::all_of(roster, [&](NodeId node) {
+        return cluster_.answering(node, group).has_value();
+      });
+    });
+    if (!cluster_.has_history(newcomer, group)) RARE_PATH("sim: a second fault during the copy");
+
+    world_.note("{} is reset", second.name());
+    second.kill();
+    second.drive().lose_power();
+    if (!random.one_in(3)) {
+      cluster_.excuse_disk(*second.node());
+      second.drive().restore(random.one_in(2) ? Drive::Image() : old);
+    }
+    demand_progress("beside a dead node and a reset one");
+    second.start();
+    bear_witness(world_.now());
+    demand_progress("after two faults");
+    demand_whole_replicas();
+    dead.start();
+  }
+
+  void demand_every_replica() {
+    demand("every replica", [this] {
+      return std::ranges::all_of(
+          cluster_.nodes(), [this](Process* node) { return cluster_.caught_up(*node->node()); });
+    });
   }
 
   void lose_a_site() {
@@ -303,6 +352,7 @@ void run(World& world, Faults::Reach reach, Operator kind, Theme theme) {
   run.recover();
   if (theme == Theme::lost_site) run.lose_a_site();
   if (world.random().one_in(2)) run.outlive_one_node();
+  if (theme != Theme::many_writers && world.random().one_in(2)) run.outlive_two_faults();
   run.finish_archive();
 }
 

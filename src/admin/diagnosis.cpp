@@ -10,6 +10,7 @@
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
+#include "group/unfetched.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -33,13 +34,39 @@ bool waits_on_time(const Dataset& dataset, const GroupDiagnosis& group) {
          group.lag.value_or(24h) < dataset.lateness_of(group.id);
 }
 
+std::optional<ShortSpan> short_span_of(const Group& group, const GroupStatus& status) {
+  ShortSpan found{{end_of_time, beginning_of_time}};
+  for (const NodeId node : group.roster) {
+    const auto replica = status.find(node);
+    if (replica == status.end() || !replica->second.intact) continue;
+    const storage::Spans spans = unfetched_by(replica->second);
+    if (spans.empty()) {
+      ++found.copies;
+      continue;
+    }
+    found.fetching.push_back(node);
+    found.span = {std::min(found.span.from, spans.front().from),
+                  std::max(found.span.to, spans.back().to)};
+  }
+  return found.fetching.empty() ? std::nullopt : std::optional(found);
+}
+
+std::string describe_short_span(GroupId group, const ShortSpan& of) {
+  const std::string since =
+      of.span.from > beginning_of_time ? "from " + format_instant(of.span.from) + " " : "";
+  return fmt::format("the history of {} {}up to {} has {} of 3 copies, until {} {} fetched it",
+                     describe_group(group), since, format_instant(of.span.to), of.copies,
+                     describe_nodes(of.fetching), of.fetching.size() > 1 ? "have" : "has");
+}
+
 GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   GroupDiagnosis diagnosis{.id = group.id,
                            .frontier = frontier_of(status),
                            .holdup = holdup_of(survey, group),
                            .replacement = group.replacement,
-                           .removed = group.removed};
+                           .removed = group.removed,
+                           .short_of_copies = short_span_of(group, status)};
   if (survey.directory_is_unheard) return diagnosis;
   Nodes roster(group.roster.begin(), group.roster.end());
   if (const ReplicaStatus* best = best_informed(status)) {
@@ -182,6 +209,8 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
       diagnosis.warnings.push_back(
           fmt::format("node {}, in {}: {}", raw(node), describe_group(id), replica.trouble));
     }
+    if (const std::optional<ShortSpan> span = short_span_of(group, survey.status.at(id)))
+      diagnosis.warnings.push_back(describe_short_span(id, *span));
     if (group.replacement) {
       const auto& [leaving, joining, cause] = *group.replacement;
       diagnosis.warnings.push_back(fmt::format(

@@ -8,6 +8,13 @@
 
 namespace freezeframe {
 
+// E7. History that some replicas have yet to fetch.
+struct ShortSpan {
+  Hold span;
+  Nodes fetching;
+  std::size_t copies = 0;  // On the replicas that answer.
+};
+
 struct GroupDiagnosis {
   GroupId id{};
   std::optional<Epoch> epoch;  // Empty if no replica has caught up.
@@ -22,6 +29,7 @@ struct GroupDiagnosis {
   std::size_t sensors = 0;
   std::string sensor_class;  // Empty for the directory.
   bool has_writer = false;
+  std::optional<ShortSpan> short_of_copies;
 };
 
 struct ClassDiagnosis {

@@ -48,6 +48,14 @@ Json holdup_json(const std::optional<Holdup>& holdup) {
   return json;
 }
 
+Json short_span_json(const std::optional<ShortSpan>& of) {
+  if (!of) return {};
+  return {{"from", instant_json(of->span.from)},
+          {"to", instant_json(of->span.to)},
+          {"copies", of->copies},
+          {"fetching", nodes_json(of->fetching)}};
+}
+
 Json group_json(const GroupDiagnosis& group) {
   const Epoch epoch = group.epoch.value_or(Epoch{});
   Json replacing;
@@ -67,7 +75,8 @@ Json group_json(const GroupDiagnosis& group) {
           {"class", group.sensor_class.empty() ? Json() : Json(group.sensor_class)},
           {"removed", group.removed},
           {"held_by", holdup_json(group.holdup)},
-          {"replacing", replacing}};
+          {"replacing", replacing},
+          {"short_of_copies", short_span_json(group.short_of_copies)}};
 }
 
 Json class_json(const ClassDiagnosis& each) {

@@ -7,6 +7,7 @@
 #include "base/object_store.h"
 #include "directory/decide.h"
 #include "directory/placement.h"
+#include "group/unfetched.h"
 #include "history/upkeep/rollup_writer.h"
 #include "log/spans.h"
 #include "text/time_text.h"
@@ -55,14 +56,21 @@ std::optional<Instant> start_of_step(const Dataset& dataset, Duration step,
   return start;
 }
 
-// What none of the replicas that have the latest settings keeps of their holds.
+storage::Spans not_held_by(const ReplicaStatus& replica) {
+  return storage::either(replica.keeping.value_or(Keeping()).lacking, unfetched_by(replica));
+}
+
+// What none of the replicas that have the latest settings keeps of their holds. One that has yet to
+// fetch a span shows neither that it is kept nor that it is gone.
 storage::Spans gone_from(const GroupStatus& status) {
-  storage::Spans gone{{beginning_of_time, end_of_time}};
+  storage::Spans on_none{{beginning_of_time, end_of_time}};
+  storage::Spans deleted;
   for (const auto& [node, replica] : status) {
-    if (is_bound(replica, best_informed(status)->config->settings.version))
-      gone = storage::common(gone, replica.keeping.value_or(Keeping()).lacking);
+    if (!is_bound(replica, best_informed(status)->config->settings.version)) continue;
+    on_none = storage::common(on_none, not_held_by(replica));
+    deleted = storage::either(deleted, replica.keeping->lacking);
   }
-  return gone;
+  return storage::common(on_none, deleted);
 }
 
 storage::Spans parts_in(const Hold& hold, storage::Spans spans) {
@@ -78,7 +86,7 @@ bool is_kept_or_gone(const GroupStatus& status, const Hold& hold) {
   Nodes keepers;
   for (const auto& [node, replica] : status) {
     if (is_bound(replica, config.settings.version) &&
-        parts_in(hold, replica.keeping.value_or(Keeping()).lacking).empty()) {
+        parts_in(hold, not_held_by(replica)).empty()) {
       keepers.push_back(node);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "group/span_exchange.h"
+#include "group/unfetched.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -275,8 +276,10 @@ Circumstances Proposer::circumstances(Now now) const {
         if (row == nullptr || row->epoch.term != config.term) return false;
         if (contains(config.roster, node)) return true;
         // In a quiet group even a full disk catches up. The directory then tries another spare.
-        return (config.joint || !peers_.is_full(node)) &&
-               !may_lack_a_span(state_, peers_, node, config, now);  // E5
+        if (!config.joint && peers_.is_full(node)) return false;
+        if (may_lack_a_span(state_, peers_, node, config, now)) return false;  // E5
+        const Hello* hello = peers_.last_hello(node);
+        return hello == nullptr || !has_unfetched(*hello) || requests_.is_needed_at_once(node);
       })) {
     known.accepted_by_next_roster = state_.committed->term;
   }

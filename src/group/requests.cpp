@@ -252,6 +252,13 @@ void Requests::add(const Amend& amend, Now now) {
   amends_.push_back({amend, now.steady + timing::request_lifetime});
 }
 
+bool Requests::is_needed_at_once(NodeId joining) const {
+  return std::ranges::any_of(amends_, [joining](const Pending<Amend>& amend) {
+    const std::optional<Amend::Replace>& replace = amend.request.replace;
+    return replace && replace->joining == joining && replace->at_once;
+  });
+}
+
 Config Requests::with_stand_ins(Config config, const Voters& present) const {
   Nodes up;
   for (const Voter& voter : present) up.push_back(voter.node);

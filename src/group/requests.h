@@ -49,6 +49,9 @@ class Requests {
   // For how long the stream may be silent before it is closed or taken over.
   Duration patience_with(const Stream& stream) const;
 
+  // R1. Whether that newcomer is to vote before it has the history.
+  bool is_needed_at_once(NodeId joining) const;
+
   bool trusts_disks(Now now) const { return now.steady < trust_until_; }
   void end_trust() { trust_until_ = long_ago; }
   const Amend& last_trust() const { return trust_; }

@@ -4,7 +4,7 @@
 
 #include "base/fail.h"
 #include "group/timing.h"
-#include "log/spans.h"
+#include "group/unfetched.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -32,7 +32,7 @@ Surplus surplus_of(const Hello& giver, const Hello& taker, const Config& config)
   const Inventory lacks = inventory_in(taker);
   if (lacks.without_late_view.empty()) return {};
   const Spans offered = common(either(config.settings.holds, {{has.expiry, end_of_time}}),
-                               {{beginning_of_time, has.through}});
+                               without({{beginning_of_time, has.through}}, unfetched_by(giver)));
   Surplus surplus{without(common(offered, lacks.without_records), has.without_records)};
   // Otherwise neither has the late records that were logged in between.
   if (has.through >= lacks.horizon)
@@ -121,6 +121,9 @@ void SpanExchange::on_turn(Now now) {
   std::erase_if(leavers_, [&](const auto& each) {
     return now.steady >= each.second.heard_at + timing::presence;
   });
+  Nodes leavers;
+  for (const auto& [node, leaver] : leavers_) leavers.push_back(node);
+  state_.store.set_leavers(std::move(leavers));
   copying_ = state_.has_left ? prepare_to_hand_over(now) : fetch_a_span(now);
   look_at_ = now.steady + timing::heartbeat;
 }
@@ -175,10 +178,12 @@ bool SpanExchange::has_handed_over() const {
   std::optional<Surplus> only_here;
   for (const NodeId node : config.roster) {
     const Hello* hello = peers_.last_hello(node);
+    // E7. Any of them may still need this copy, to make up the third.
     if (hello == nullptr || !hello->intact || hello->committed < config.term ||
-        (hello->keeping && settings_of(*hello) != config.settings.version)) {
-      continue;
+        has_unfetched(*hello)) {
+      return false;
     }
+    if (hello->keeping && settings_of(*hello) != config.settings.version) continue;
     const Surplus surplus = surplus_of(own, *hello, config);
     only_here = only_here ? Surplus{common(only_here->records, surplus.records),
                                     common(only_here->late_view, surplus.late_view)}

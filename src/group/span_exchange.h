@@ -23,7 +23,8 @@ class SpanExchange {
 
   void on_turn(Now now);
 
-  // R3. Whether all that this replica keeps is also on one of the roster that it has left.
+  // R3. Whether all that this replica keeps is also on one of the roster that it has left, and none
+  // of those has history to fetch.
   bool has_handed_over() const;
 
  private:

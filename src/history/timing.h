@@ -44,6 +44,11 @@ constexpr Duration offer_life = pin_time / 2;
 // Between two pins, so that a peer which keeps asking cannot stop retention.
 constexpr Duration pin_rest = 10 * tick;
 
+// --- backfill.cpp
+
+// Each try of a dead source costs a second.
+constexpr Duration silent_source_rest = 3s;
+
 // --- download.cpp
 
 // Counting asks rather than time means that a pause of our own is not blamed on the peer.

@@ -153,12 +153,17 @@ class Store {
   // Copies a peer's base and the history beneath it, by CopyMessages, then raises `held` to that
   // base. It gives up if the peer falls silent. It never lowers `held`, `base` or `settled`.
   // What is here and the peer has let go stays. `committed` shows how much of the log is final.
-  virtual void copy_base(NodeId from, const Config* committed = nullptr) = 0;
+  // With `files_may_follow`, a store that has no files yet takes the base alone (E7).
+  virtual void copy_base(NodeId from, const Config* committed = nullptr,
+                         bool files_may_follow = false) = 0;
   virtual bool copying() const = 0;
 
   // Merges in what the peer has of these spans, and leaves the base where it is. The peer is asked
   // to raise its own as far as that needs, but not past `peer_through`.
   virtual void copy_spans(NodeId from, std::vector<Hold> spans, Instant peer_through) = 0;
+
+  // E7. Replicas that have left the roster, and may still have files that this one has not fetched.
+  virtual void set_leavers(Nodes leavers) = 0;
 };
 
 }  // namespace freezeframe

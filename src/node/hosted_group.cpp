@@ -8,6 +8,7 @@
 #include "base/overloaded.h"
 #include "base/version.h"
 #include "directory/directory_service.h"
+#include "directory/timing.h"
 #include "history/base.h"
 #include "log/recovery.h"
 #include "node/ceiling_file.h"
@@ -248,6 +249,12 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
   if (const auto* amend = std::get_if<Amend>(&message); amend != nullptr && amend->trust_disks) {
     if (const protocol::CrashNote* note = parts_->replica.note_before_force())
       put_crash_note(*note);
+  }
+  if (const auto* ask = std::get_if<AskStatus>(&message); ask != nullptr && is_node(from)) {
+    // It is told again in each round, so a writer that dies does not leave it waiting.
+    const Duration wait =
+        std::clamp<Duration>(ask->history_can_wait, 0ns, 3 * directory::timing::quiet_interval_max);
+    parts_->history->put_off_backfill(now.steady + wait);
   }
   parts_->replica.on_message(from, std::move(message), now);
 }

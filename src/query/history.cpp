@@ -21,6 +21,7 @@ struct Recovered {
   Checkpoint checkpoint;
   RecoveredLog log;
   std::uint64_t free_bytes = 0;
+  std::optional<BackfillNote> backfill;
 };
 
 Result<Base> load_base(const TwinFile& file) {
@@ -46,6 +47,7 @@ Result<Recovered> recover(const Folder& folder) {
     TRY(folder.save(vote_name, recovered.log.vote));
     TRY(base_file.remove());
   }
+  recovered.backfill = TRY(BackfillNote::load(folder));
   recovered.free_bytes = TRY(folder.disk->free_bytes());
   return recovered;
 }
@@ -66,7 +68,8 @@ class StoredHistory final : public History {
         compactor_(
             store_, retention_, [this] { on_installed(); }, repair_),
         source_(store_, compactor_, send_),
-        copier_(store_, retention_, compactor_, send_, [this] { listener_.on_synced(); }),
+        copier_(store_, retention_, compactor_, send_, std::move(recovered.backfill),
+                [this] { listener_.on_synced(); }),
         tier_(seat, group, store_, retention_,
               [this](const FileRef& file, bool in_tier) { copier_.repair(file, in_tier); }),
         scrubber_(store_, repair_),
@@ -170,7 +173,8 @@ class StoredHistory final : public History {
     return {compactor_.settings_in_force(), without(retention_.holds(), whole),
             horizon() > expiry ? horizon_less_older_spans() : beginning_of_time,
             Inventory{expiry, horizon(), store_.whole_through(committed),
-                      without(in_force, store_.base->kept), without(in_force, whole)}};
+                      without(in_force, store_.base->kept), without(in_force, whole)},
+            copier_.backfill().unfetched()};
   }
 
   // One that was away while the retention was short has its peers' horizon, and its own spans
@@ -230,30 +234,33 @@ class StoredHistory final : public History {
   std::uint64_t beneath_base(StreamId stream) const override {
     return store_.index[stream].base.count;
   }
-  void copy_base(NodeId from, const Config* committed) override {
-    copier_.catch_up(from, store_.whole_through(committed));
+  void copy_base(NodeId from, const Config* committed, bool files_may_follow) override {
+    copier_.catch_up(from, store_.whole_through(committed), files_may_follow);
   }
+  void set_leavers(Nodes leavers) override { copier_.backfill().set_leavers(std::move(leavers)); }
+  void put_off_backfill(Uptime until) override { copier_.backfill().put_off_until(until); }
   void copy_spans(NodeId from, Spans spans, Instant peer_through) override {
     copier_.fill(from, std::move(spans), peer_through);
   }
   bool copying() const override { return copier_.copying(); }
 
   void query(Query query, Done<QueryAnswer> done) override {
-    queries_.query(std::move(query), std::move(done));
+    queries_.query(std::move(query), excusing_unfetched(std::move(done)));
   }
   void query_urgently(Query query, Done<QueryAnswer> done) override {
-    queries_.query(std::move(query), std::move(done), true);
+    queries_.query(std::move(query), excusing_unfetched(std::move(done)), true);
   }
   std::uint64_t progress() override { return queries_.progress(); }
   void tails(std::vector<SensorId> sensors, Done<std::vector<SensorTail>> done) override {
-    queries_.tails(std::move(sensors), std::move(done));
+    queries_.tails(std::move(sensors), excusing_unfetched(std::move(done)));
   }
   void find_keys(std::vector<Key> keys, Instant since, Done<FoundKeys> done, Instant until,
                  bool paced) override {
-    queries_.find_keys(std::move(keys), {{}, since, until, paced}, std::move(done));
+    queries_.find_keys(std::move(keys), {{}, since, until, paced},
+                       excusing_unfetched(std::move(done)));
   }
   void find_runs(KeySought sought, Done<FoundRuns> done) override {
-    queries_.find_runs(std::move(sought), std::move(done));
+    queries_.find_runs(std::move(sought), excusing_unfetched(std::move(done)));
   }
   std::vector<MovedSensor> moves(Instant since, Instant before) const override {
     std::vector<MovedSensor> found;
@@ -284,6 +291,10 @@ class StoredHistory final : public History {
                 compactor_.growth(),
                 compactor_.blocks_overdue()};
     if (usage.trouble.empty()) usage.trouble = is_full() ? full_message() : compactor_.trouble();
+    if (const Backfill& backfill = copier_.backfill(); backfill.active()) {
+      usage.stored_bytes =
+          std::min(usage.stored_bytes, store_.log.stored_bytes() + backfill.fetched_bytes());
+    }
     usage.tier = tier_.status();
     if (usage.tier && usage.tier->local_bytes)
       usage.stored_bytes = store_.log.stored_bytes() + *usage.tier->local_bytes;
@@ -322,8 +333,10 @@ class StoredHistory final : public History {
     if (tidies && !behind && lane_ == Lane::log) tidy_at_ = now.steady + timing::tick / 2;
     const bool answered = queries_.resume();
     source_.on_turn();
-    const Uptime due = std::min({tier_.on_turn(now, copying()), copier_.on_turn(now),
-                                 scrubber_.on_turn(now), keep_up(now)});
+    // The tier's rounds would take a file that has yet to come for one that was evicted or lost.
+    const Uptime tier_due = copier_.backfill().active() ? never : tier_.on_turn(now, copying());
+    const Uptime due =
+        std::min({tier_due, copier_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});
     return behind || answered ? now.steady : due;
   }
 
@@ -333,6 +346,17 @@ class StoredHistory final : public History {
     std::uint64_t streams_opened = 0;
     std::set<StreamId> streams;
   };
+
+  // E7. A reader calls a span lost once every replica has found it damaged.
+  template <class T>
+  Done<T> excusing_unfetched(Done<T> done) const {
+    if (!copier_.backfill().active()) return done;
+    return [done = std::move(done)](Result<T> result) {
+      if (result || result.error().code != ErrorCode::damaged) return done(std::move(result));
+      RARE_PATH("a read needs a file that has yet to be fetched");
+      done(fail(ErrorCode::unavailable, "it has yet to fetch that part of the history"));
+    };
+  }
 
   bool is_finished() const { return store_.settled == end_of_time; }
   bool is_full() const { return free_bytes_ < reserve_bytes_ && !is_finished(); }

@@ -17,7 +17,7 @@ namespace freezeframe {
 //
 //   expired       past retention, and not kept by a hold
 //   damaged       or missing here, so ask another replica; a repair has been started
-//   unavailable   it needs the tier, which cannot be read at present
+//   unavailable   it needs the tier, which cannot be read at present, or a file not yet fetched
 //   overloaded    too many queries are waiting for the disk
 //   usage         the query makes no sense, or its answer would be too large
 class History : public Store {
@@ -87,6 +87,9 @@ class History : public Store {
   // E1. How far the dataset's other groups are known to be stable. Until this is called, it has
   // none.
   virtual void set_others_stable(Instant stable) = 0;
+
+  // E7. Until then it fetches none of the records that its base was taken without.
+  virtual void put_off_backfill(Uptime until) = 0;
 
   // As in a Machine. Call `on_turn` last in a turn: it starts the writes.
   virtual void on_message(Peer from, CopyMessage&& message, Now now) = 0;

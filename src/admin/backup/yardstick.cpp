@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "group/unfetched.h"
 #include "text/time_text.h"
 
 namespace freezeframe::backup {
@@ -22,16 +23,18 @@ Yardstick::Yardstick(const GroupStatus& status, std::size_t roster_size)
   if (best == nullptr) return;
   term_ = best->config->term;
   held_ = storage::merged(best->config->settings.holds);
-  storage::Spans lost = held_;
+  const auto is_whole = [](const auto& each) { return !has_unfetched(each.second); };
+  storage::Spans lost = std::ranges::any_of(status, is_whole) ? held_ : storage::Spans();
   std::map<StreamId, std::vector<std::uint64_t>> counts;
   for (const auto& [node, replica] : status) {
-    if (replica.keeping) lost = storage::common(lost, replica.keeping->lacking);
+    if (replica.keeping && !has_unfetched(replica))
+      lost = storage::common(lost, replica.keeping->lacking);
     for (const ReplicaStatus::Progress& progress : replica.streams)
       counts[progress.stream].push_back(progress.held.count);
   }
   for (const auto& [node, replica] : status) {
     const std::optional<Keeping>& own = replica.keeping;
-    if (replica.role != ReplicaStatus::Role::member || !own ||
+    if (replica.role != ReplicaStatus::Role::member || !own || has_unfetched(replica) ||
         !storage::without(own->lacking, lost).empty()) {
       continue;
     }
@@ -67,6 +70,8 @@ Result<> Yardstick::check_archive(const ReplicaStatus& source) const {
 }
 
 Result<> Yardstick::check_history(const ReplicaStatus& source) const {
+  if (has_unfetched(source))
+    return fail(ErrorCode::unavailable, "a replica has yet to fetch the history");
   if (!fullest_ || !source.keeping || !keeps_more(*fullest_, *source.keeping)) return {};
   return fail(ErrorCode::unavailable, "a replica keeps less of the history than another");
 }

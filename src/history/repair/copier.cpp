@@ -16,29 +16,7 @@ constexpr unsigned setbacks_max = 3;
 // However polite, a copy takes a file this many times faster than its records were written.
 constexpr std::int64_t lead_over_ingest = 8;
 
-constexpr std::size_t lacking_max = 1024;
 constexpr std::size_t damaged_max = 64;
-
-// Lists the files that are not here, and returns whether there are none. It looks at tables of
-// contents only, and leaves the rest to the scrubber.
-bool list_lacking(Tree& tree, const std::vector<FileRef>& files, std::set<FileName>& complete,
-                  const std::set<FileName>& unsound, std::vector<FileRef>& lacking) {
-  bool all_here = true;
-  for (const FileRef& ref : files) {
-    if (!tree.base().keeps(ref) || complete.contains(ref.name)) continue;
-    if (lacking.size() >= lacking_max) return false;
-    const Result<TreeFile> file = TreeFile::open(tree.folder(), ref);
-    const bool is_here = file && !unsound.contains(ref.name);
-    if (!is_here) lacking.push_back(ref);
-    if (is_here && list_lacking(tree, file->contents().children, complete, unsound, lacking)) {
-      for (const FileRef& child : file->contents().children) complete.erase(child.name);
-      complete.insert(ref.name);
-    } else {
-      all_here = false;
-    }
-  }
-  return all_here;
-}
 
 constexpr unsigned rounds_with_pauses = 2;
 
@@ -51,11 +29,6 @@ std::uint8_t chunks_in(unsigned round) {
   return round < rounds_with_pauses ? 1 : chunks_at_once_max;
 }
 
-Result<> check_room(const Folder& folder, std::uint64_t bytes) {
-  if (TRY(folder.disk->free_bytes()) >= bytes) return {};
-  return fail({ErrorCode::no_space, {}});
-}
-
 bool is_block(const FileRef& file) { return file.level == 0 && !file.is_late(); }
 
 Spans spans_of_blocks(std::vector<FileRef> files) {
@@ -63,20 +36,42 @@ Spans spans_of_blocks(std::vector<FileRef> files) {
   return spans_of(files);
 }
 
+// The merge opens only the peer's files that reach into what this replica gives itself, and those
+// of the late log if that has to be rewritten.
+Tree::Wanted read_by_merge(const MergePlan& plan, const Base& peers, Instant at) {
+  Spans own = either(either(spans_of(plan.sound), plan.from_log), {{at, end_of_time}});
+  for (const auto& [block, spans] : plan.from_damaged_blocks) own = either(own, spans);
+  const bool takes_late_log_whole = plan.rises && plan.late_sources.empty() &&
+                                    without(plan.kept, peers.kept_with_late_view()).empty();
+  return [own = std::move(own), takes_late_log_whole](const FileRef& file) {
+    if (file.is_late()) return !takes_late_log_whole;
+    return !file.is_rollup() && !common(own, {span_of(file)}).empty();
+  };
+}
+
 }  // namespace
 
 Copier::Copier(ReplicaStore& store, Retention& retention, Compactor& compactor,
-               CopySource::Send send, std::function<void()> on_stopped)
+               CopySource::Send send, std::optional<BackfillNote> note,
+               std::function<void()> on_stopped)
     : store_(store),
       retention_(retention),
       compactor_(compactor),
       send_(std::move(send)),
-      on_stopped_(std::move(on_stopped)) {}
+      on_stopped_(std::move(on_stopped)),
+      backfill_(store, send_, std::move(note),
+                [this](const FileRef& file) { note_damaged(file); }) {}
 
-void Copier::catch_up(NodeId from, Instant whole_through) {
+void Copier::set_peers(Nodes peers) {
+  backfill_.set_peers(peers);
+  peers_ = std::move(peers);
+}
+
+void Copier::catch_up(NodeId from, Instant whole_through, bool files_may_follow) {
   begin({.peer = from,
          .purpose = Purpose::catch_up,
          .whole_through = whole_through,
+         .files_may_follow = files_may_follow,
          .round = catch_up_round_});
 }
 
@@ -118,7 +113,12 @@ void Copier::on_installed() {
 }
 
 void Copier::repair(const FileRef& file, bool in_tier) {
+  if (backfill_.awaits(file)) return;
   if (in_tier) damaged_in_tier_.insert(file.name);
+  note_damaged(file);
+}
+
+void Copier::note_damaged(const FileRef& file) {
   if (damaged_.size() < damaged_max &&
       std::ranges::find(damaged_, file.name, &FileRef::name) == damaged_.end()) {
     damaged_.push_back(file);
@@ -148,9 +148,15 @@ void Copier::on_peers_rollups(NodeId peer, Instant whole_from, Now now) {
 
 void Copier::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   if (download_) download_->on_chunk(from, chunk, now);
+  backfill_.on_chunk(from, chunk, now);
 }
 
 Uptime Copier::on_turn(Now now) {
+  const Uptime due = take_steps(now);
+  return std::min(due, backfill_.on_turn(copying(), now));
+}
+
+Uptime Copier::take_steps(Now now) {
   if (copy_) last_copying_at_ = now.steady;
   if (now.steady > last_copying_at_ + timing::polite_again_after) catch_up_round_ = 0;
   if (std::exchange(out_of_room_, false)) wait_for_room(now);
@@ -380,18 +386,35 @@ void Copier::plan_a_merge() {
           if (!has_any(file, plan->damaged)) copy_->complete->insert(file.name);
         }
         copy_->complete_without = without({{beginning_of_time, copy_->offer->at()}}, needed);
+        copy_->leaves_files = may_leave_files(*plan);
         copy_->plan = std::make_shared<const MergePlan>(std::move(*plan));
       });
 }
 
+// E7. Only where no file of this replica gives way to one that has yet to come: it has none, or it
+// is still fetching, and takes a peer's files for those that nobody has. Rejected records that are
+// in blocks must be read as those expire.
+bool Copier::may_leave_files(const MergePlan& plan) const {
+  if (copy_->offer->late.through < copy_->offer->at()) return false;
+  if (!plan.rises) return repairs() && backfill_.active();
+  return copy_->files_may_follow && store_.base->all_roots().empty() &&
+         !copy_->offer->all_roots().empty();
+}
+
 void Copier::find_lacking() {
+  LackingFiles files{Tree(store_.tree_folder, copy_->plan->from_peer), copy_->complete,
+                     copy_->unsound};
+  if (copy_->leaves_files) {
+    const Instant at = copy_->plan->rises ? copy_->offer->at() : store_.base->at();
+    files.wanted = read_by_merge(*copy_->plan, *copy_->offer, at);
+  }
   job_ = true;
   store_.jobs.run(
       Lane::upkeep,
-      [tree = Tree(store_.tree_folder, copy_->plan->from_peer), complete = copy_->complete,
-       unsound = copy_->unsound]() mutable {
+      [files = std::move(files)]() mutable {
         std::vector<FileRef> lacking;
-        list_lacking(tree, tree.base().all_roots(), *complete, unsound, lacking);
+        files.list(files.tree.base().all_roots(), lacking);
+        std::ranges::reverse(lacking);
         return lacking;
       },
       [this](std::vector<FileRef> lacking) {
@@ -410,17 +433,27 @@ void Copier::merge_offer() {
     log.before = store_.checkpoint_before(span.from);
     log.batches = store_.index.overlapping(log.before.at, span.to);
   }
+  std::optional<BackfillNote> note;
+  if (copy_->leaves_files) {
+    note = backfill_.note().value_or(BackfillNote());
+    for (const FileRef& file : copy_->in_tier) {
+      if (std::ranges::count(note->in_tier, file.name) == 0) note->in_tier.push_back(file.name);
+    }
+  }
   job_ = true;
   const Folder files = inputs.sources.tree.folder();
   run_on_files(
       store_.jobs, files,
-      [inputs = std::move(inputs)]() mutable {
+      [inputs = std::move(inputs), note, folder = store_.folder]() mutable {
         Result<Base> next = merge(inputs);
+        if (const Result<> noted = next && note ? note->save(folder) : Result<>(); !noted)
+          next = fail(noted.error());
         return std::pair(std::move(next), inputs.sources.tree.damaged());
       },
-      [this, tier = files.tier](std::pair<Result<Base>, std::optional<FileRef>> merged) {
+      [this, note, tier = files.tier](std::pair<Result<Base>, std::optional<FileRef>> merged) {
         job_ = false;
         auto& [next, damaged] = merged;
+        if (next && note) backfill_.begin(*note);
         if (damaged && !(tier && tier->failure())) repair(*damaged);
         if (next) {
           RARE_PATH("a peer's history is merged with this replica's");
@@ -446,10 +479,8 @@ void Copier::save(const FileRef& file, Bytes bytes) {
   job_ = true;
   store_.jobs.run(
       Lane::upkeep,
-      [folder = store_.tree_folder, file, bytes = std::move(bytes), floor]() -> Result<> {
-        if (!TreeFile::check(file, bytes)) return fail({ErrorCode::not_found, {}});
-        TRY(check_room(folder, floor + file.size));
-        return TreeFile::save_copy(folder, file, bytes);
+      [folder = store_.tree_folder, file, bytes = std::move(bytes), floor] {
+        return save_fetched(folder, file, bytes, floor);
       },
       [this, task = task_](const Result<>& saved) {
         job_ = false;

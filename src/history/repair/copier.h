@@ -1,8 +1,7 @@
 // Brings files from peers: one file to repair ours, or those that a merge of histories needs.
 #pragma once
 
-#include "history/repair/copy_source.h"
-#include "history/repair/download.h"
+#include "history/repair/backfill.h"
 #include "history/repair/merge_plan.h"
 #include "history/timing.h"
 
@@ -12,12 +11,14 @@ class Copier {
  public:
   // `on_stopped` is called, from the `done` of a job, when the copy of a base ends with no change.
   Copier(ReplicaStore& store, Retention& retention, Compactor& compactor, CopySource::Send send,
-         std::function<void()> on_stopped);
+         std::optional<BackfillNote> note, std::function<void()> on_stopped);
 
-  void set_peers(Nodes peers) { peers_ = std::move(peers); }
+  void set_peers(Nodes peers);
+  Backfill& backfill() { return backfill_; }
+  const Backfill& backfill() const { return backfill_; }
 
   // Raises the base to the peer's. The log is final up to `whole_through`.
-  void catch_up(NodeId from, Instant whole_through);
+  void catch_up(NodeId from, Instant whole_through, bool files_may_follow);
 
   void fill(NodeId from, Spans wanted, Instant peer_through);  // As `Store::copy_spans`.
   bool copying() const { return copy_.has_value(); }
@@ -49,6 +50,8 @@ class Copier {
     Instant peer_through = end_of_time;
     Instant whole_through = beginning_of_time;
     Spans wanted;
+    bool files_may_follow = false;
+    bool leaves_files = false;  // To the backfill: all that the merge itself does not read.
     std::shared_ptr<Base> offer;
     std::vector<FileRef> in_tier;  // Of the offer. They stay there.
     MergeGoal goal;
@@ -70,6 +73,9 @@ class Copier {
   };
 
   void begin(Copy copy);
+  void note_damaged(const FileRef& file);
+  Uptime take_steps(Now now);
+  bool may_leave_files(const MergePlan& plan) const;
   Instant least_useful_base() const;
   void start_copy_step(Now now);
   void start_repair_step(Now now);
@@ -98,6 +104,7 @@ class Copier {
   const CopySource::Send send_;
   const std::function<void()> on_stopped_;
   Nodes peers_;
+  Backfill backfill_;
 
   std::optional<Copy> copy_;
   std::map<NodeId, Spans> missing_with_;  // What a repair from each peer would leave missing.

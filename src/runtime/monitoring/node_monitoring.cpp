@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/fail.h"
+#include "group/unfetched.h"
 #include "runtime/monitoring/log.h"
 
 namespace freezeframe {
@@ -70,6 +71,8 @@ void add_replica_metrics(Metrics& metrics, GroupId group, const ReplicaStatus& r
   gauge("group_members", "Members of the replica's epoch.", replica.view.members.size());
   gauge("open_streams", "Open streams, the clock stream included.", replica.streams.size());
   gauge("stored_bytes", "Size of the replica's files.", replica.stored_bytes);
+  gauge("fetching_history", "1 while the replica votes, but has yet to fetch older history.",
+        has_unfetched(replica));
   gauge("disk_free_bytes", "Free space where the replica's files are.", replica.free_bytes);
   gauge("disk_full", "1 while the replica has no room for more records.", replica.full);
   gauge("history_growth_bytes_per_second", "Growth of the blocks, before retention.",
@@ -142,6 +145,10 @@ Result<> node_health(const NodeStatus& status) {
     if (replica.full) {
       return fail(ErrorCode::no_space, "group {} takes no records: {}", group_label(group),
                   replica.trouble);
+    }
+    if (has_unfetched(replica) && replica.role != Standing::retired) {
+      return fail(ErrorCode::unavailable, "group {} has yet to fetch its older history",
+                  group_label(group));
     }
     if (follows_the_clock(replica) && replica.role != Standing::recovering &&
         !replica.waiting_for.empty()) {

@@ -1,0 +1,98 @@
+// E7. A newcomer takes a base first, and its files afterwards.
+#include "unit/history/traffic.h"
+
+namespace freezeframe::storage {
+namespace {
+
+struct Newcomer : testing::Test {
+  explicit Newcomer(std::size_t second_block_bytes = HistoryShape::tiny().block_bytes) {
+    second.shape.block_bytes = second_block_bytes;
+    second.restart();
+    traffic.config.revisions_from = beginning_of_time;
+    for (Rig* rig : {&first, &second, &newcomer}) rig->configure(traffic.config);
+    newcomer->learn(traffic.config.settings, {first.node, second.node});
+    traffic.grow(600);
+    for (Rig* rig : {&first, &second}) {
+      traffic.feed(*rig);
+      rig->run(3s);
+    }
+  }
+
+  void take_base() {
+    newcomer->put_off_backfill(newcomer.now.steady + 1h);
+    newcomer->copy_base(first.node, nullptr, true);
+    newcomer.run_with({&first, &second}, 2s);
+    ASSERT_EQ(newcomer->base(), first->base());
+    ASSERT_FALSE(unfetched().empty());
+    traffic.feed(newcomer);
+  }
+
+  void fetch_from(const std::vector<Rig*>& peers) {
+    newcomer->put_off_backfill(long_ago);
+    for (int seconds = 0; seconds < 120 && !unfetched().empty(); ++seconds)
+      newcomer.run_with(peers, 1s);
+    ASSERT_TRUE(unfetched().empty());
+    EXPECT_FALSE(newcomer.failure);
+    traffic.check_all(newcomer);
+    EXPECT_EQ(traffic.expired, 0);
+  }
+
+  Spans unfetched() { return newcomer->keeping().unfetched; }
+
+  Traffic traffic{1, DatasetKind::live};
+  Rig first{NodeId{0}};
+  Rig second{NodeId{1}};
+  Rig newcomer{NodeId{2}};
+};
+
+TEST_F(Newcomer, CallsWhatItHasYetToFetchNeitherExpiredNorDamaged) {
+  take_base();
+  const Instant old = Traffic::start + 100ms;
+  for (int start = 0; start < 2; ++start, newcomer.restart()) {
+    EXPECT_TRUE(covers(unfetched(), {old, old}));
+    EXPECT_EQ(newcomer.ask(PictureQuery{old}).error().code, ErrorCode::unavailable);
+    EXPECT_EQ(newcomer->usage().trouble, "");
+  }
+}
+
+TEST_F(Newcomer, FetchesFromNewToOldAndFromBothPeers) {
+  take_base();
+  newcomer->put_off_backfill(long_ago);
+  std::set<Peer> asked;
+  std::set<Instant> ends;
+  for (Instant last = end_of_time; !unfetched().empty();
+       newcomer.run_with({&first, &second}, 2ms)) {
+    const Instant end = unfetched().back().to;
+    ASSERT_LE(end, std::exchange(last, end));
+    ends.insert(end);
+    if (end < newcomer->base()) {
+      ASSERT_TRUE(newcomer.ask(PictureQuery{end + 1ns}));
+    }
+    newcomer.run(4ms);
+    for (const auto& [to, message] : newcomer.sent) asked.insert(to);
+  }
+  EXPECT_EQ(asked.size(), 2);
+  EXPECT_GT(ends.size(), 4);
+  traffic.check_all(newcomer);
+}
+
+TEST_F(Newcomer, GoesOnAfterARestartFromAReplicaThatHasLeft) {
+  take_base();
+  newcomer.restart();
+  traffic.feed(newcomer);
+  newcomer->set_leavers({first.node});
+  fetch_from({&first});
+}
+
+struct NewcomerWithUnlikePeers : Newcomer {
+  NewcomerWithUnlikePeers() : Newcomer(HistoryShape::tiny().block_bytes * 3 / 2) {}
+};
+
+TEST_F(NewcomerWithUnlikePeers, TakesTheOthersFilesOnceItsSourceIsGone) {
+  take_base();
+  newcomer->learn(traffic.config.settings, {second.node});
+  fetch_from({&second});
+}
+
+}  // namespace
+}  // namespace freezeframe::storage
