@@ -21,6 +21,7 @@ struct Options {
   std::optional<std::string> max_skew;
   std::optional<std::string> retention;
   std::optional<std::string> frontier;
+  std::optional<std::string> after_power_loss;
   std::optional<std::string> tier;
   std::optional<std::string> local_retention;
   std::optional<std::string> rollup;
@@ -51,6 +52,7 @@ Result<DatasetOptions> settings_in(const Options& options) {
         TRY(parse_limit("--rollup-retention", *options.rollup_retention, "forever")));
   }
   if (options.frontier) settings.majority_frontier = *options.frontier == "majority";
+  if (options.after_power_loss) settings.trusts_disks = *options.after_power_loss == "trust";
   return settings;
 }
 
@@ -121,6 +123,7 @@ Json json_of(const Dataset& dataset) {
           {"max_skew", dataset.archive ? Json() : Json(format_duration(dataset.max_skew))},
           {"retention", retention_of(dataset)},
           {"frontier", dataset.archive ? Json() : Json(frontier_of(dataset))},
+          {"after_power_loss", dataset.trusts_disks ? "trust" : "wait"},
           {"groups", dataset.groups},
           {"sensors", dataset.sensors.size()},
           {"holds", dataset.holds.size()},
@@ -331,10 +334,11 @@ Result<> check_with_class(const Options& options, DatasetOptions settings, Admin
 
 Result<> set(const Options& options) {
   if (!options.lateness && !options.max_skew && !options.retention && !options.frontier &&
-      !options.tier && !options.local_retention && !options.rollup && !options.rollup_retention) {
+      !options.tier && !options.local_retention && !options.rollup && !options.rollup_retention &&
+      !options.after_power_loss) {
     return fail(ErrorCode::usage,
                 "give --lateness, --max-skew, --retention, --tier, --local-retention, --rollup, "
-                "--rollup-retention or --frontier");
+                "--rollup-retention, --frontier or --after-power-loss");
   }
   DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
@@ -419,6 +423,10 @@ void add_settings(CLI::App& app, Options& options) {
          "--frontier", options.frontier,
          "Who must hold an instant before it is stable: all members, as at first, or any majority")
       ->check(CLI::IsMember({"members", "majority"}));
+  app.add_option("--after-power-loss", options.after_power_loss,
+                 "Whether two rebooted replicas wait for the third, as at first; `trust` is your "
+                 "word that no disk is ever put back from a copy")
+      ->check(CLI::IsMember({"wait", "trust"}));
 }
 
 Action define(CLI::App& app) {

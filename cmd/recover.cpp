@@ -107,12 +107,13 @@ Result<> get_consent(const Options& options, const Waits& waits) {
   return fail(ErrorCode::unsafe, "nothing was done");
 }
 
+// I9. The directory has logged the recovery of any group but itself by now.
 ClusterStatus ask_for_trust(Admin& admin, std::map<GroupId, Nodes> waiting, const Waits& waits) {
   ClusterStatus answers;
   for (const auto& [id, nodes] : waits.helped) {
     const Group& known = waits.survey.catalog->groups.at(id);
     const Duration lead = lead_of_other_groups(waits.survey, known);
-    Amend amend{.trust_disks = true, .clock = wall_now() + lead};
+    Amend amend{.trust_disks = true, .clock = wall_now() + lead, .is_noted = true};
     if (waits.stand_ins.contains(id)) amend.stand_ins = waits.stand_ins.at(id);
     amend.is_forming = known.state == Group::State::forming;
     if (amend.stand_ins.empty() && !amend.is_forming && lead == 0ns) continue;
@@ -142,8 +143,7 @@ std::optional<LostSpan> newly_lost(const GroupStatus& status, const GroupStatus&
   return lost;
 }
 
-Result<Losses> trust(Admin& admin, const Waits& waits) {
-  std::map<GroupId, Nodes> waiting = waits.helped;
+Result<Losses> trust(Admin& admin, std::map<GroupId, Nodes> waiting, const Waits& waits) {
   Losses losses;
   for (int round = 0; round < rounds_max; ++round) {
     for (const auto& [id, status] : ask_for_trust(admin, waiting, waits)) {
@@ -161,17 +161,22 @@ Result<Losses> trust(Admin& admin, const Waits& waits) {
       describe_group(waiting.begin()->first));
 }
 
-// The audit hears of it first, unless the directory itself has to be recovered.
+// I9. The directory answers for the groups that it has never seen forced, so it hears of this
+// first.
 Result<Losses> trust_and_note(Admin& admin, const Waits& waits) {
-  const std::map<GroupId, Nodes>& waiting = waits.helped;
+  std::map<GroupId, Nodes> waiting = waits.helped;
   NoteRecovery note;
   for (const auto& [id, nodes] : waiting) note.groups.push_back(id);
-  const bool noted = !waiting.contains(directory_group) && admin.change(note);
-  Result<Losses> trusted = trust(admin, waits);
-  if (const Result<> late = noted ? Result<>() : admin.change(note); !late) {
-    fmt::print(stderr, "`audit` may not show this recovery: {}\n", late.error().message);
+  if (const auto directory = waiting.extract(directory_group))
+    TRY(trust(admin, {{directory_group, directory.mapped()}}, waits));
+  if (const Result<> noted = admin.change(note); !noted) {
+    if (!waiting.empty()) {
+      return fail(noted.error().code, "the directory must log a recovery before it is forced: {}",
+                  noted.error().message);
+    }
+    fmt::print(stderr, "`audit` may not show this recovery: {}\n", noted.error().message);
   }
-  return trusted;
+  return trust(admin, waiting, waits);
 }
 
 // A group with stand-ins still seems to wait until the catalogue has its new roster.

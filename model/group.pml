@@ -39,6 +39,10 @@
 #define ANY_TWO 0 /* with 1, the dataset has `frontier = majority` (D8) */
 #endif
 
+#ifndef TRUSTS
+#define TRUSTS 0  /* with 1, no disk is put back from a copy, and an intact one counts (S6) */
+#endif
+
 #ifndef CAUSES
 #define CAUSES 0  /* with 1, every batch has a cause, whose effect waits in another group (K2) */
 #endif
@@ -70,6 +74,8 @@
 #define EFFECT_MIXES_TERMS   21
 #define PROXY_GIVEN_TWICE    22
 #define PROXY_WITHOUT_MARKS  23
+#define AN_OLD_DISK_AFTER_ALL 30
+#define EMPTY_DISK_IS_TRUSTED 31
 
 #define SERVES_AFTER_POWER_AND_DISK_LOSS 1
 #define COMMITS_AFTER_POWER_LOSS         2
@@ -93,6 +99,7 @@ byte promised[3], accepted[3], epoch[3];
 byte held[6];
 #define HELD(r, s) held[2 * (r) + (s)]
 byte verified = ALL;
+byte blank;            /* with TRUSTS: has been emptied, and has accepted no config since */
 byte joined = ALL;     /* accepted its config in this incarnation */
 byte lost;             /* lost disk state and is not verified again yet; one at most */
 byte crashes;
@@ -442,6 +449,7 @@ inline restart() {                                                      /* S1, S
   if
   :: arg != 0 ->
      lost = BIT(who);
+     blank = (TRUSTS && arg == 1 && BUG != EMPTY_DISK_IS_TRUSTED -> BIT(who) : blank);
      accepted[who] = (arg == 1 -> 0 : accepted[who]);
      promised[who] = accepted[who];
      for (s : 0 .. 1) { HELD(who, s) = MIN(HELD(who, s), CUT(accepted[who], s)) }
@@ -475,12 +483,14 @@ inline apply() {
   :: op == Wedge ->                                                     /* T2 */
      promised[who] = which;
      reporters[which] = reporters[which] | BIT(who);
-     verified_reporters[which] = verified_reporters[which] | (verified & BIT(who));
+     verified_reporters[which] = verified_reporters[which] |
+                                 ((TRUSTS -> ~blank : verified) & BIT(who));
      base[which] = MAX(base[which], accepted[who]);
      for (s : 0 .. 1) { CUT(which, s) = MAX(CUT(which, s), HELD(who, s)) }
   :: op == Build -> build_config()
   :: op == Accept ->                                                    /* T5 */
      promised[who] = which; accepted[who] = which; epoch[who] = which;
+     blank = blank & ~BIT(who);
      joined = joined | BIT(who)
   :: op == NewView ->                                                   /* V1 */
      members[which] = set; term_of[which] = accepted[who]; adopt()
@@ -524,7 +534,8 @@ inline apply() {
   :: HELD(r, 1) < N1 && opened1 -> op = Store; who = r; which = 1 \
   :: crashes < CRASHES -> op = Restart; who = r; \
      if :: set = BIT(r) :: set = ALL fi; \
-     if :: arg = 0 :: (lost & ~BIT(r)) == 0 -> arg = 1 :: (lost & ~BIT(r)) == 0 -> arg = 2 fi \
+     if :: arg = 0 :: (lost & ~BIT(r)) == 0 -> arg = 1 \
+        :: (lost & ~BIT(r)) == 0 && (!TRUSTS || BUG == AN_OLD_DISK_AFTER_ALL) -> arg = 2 fi \
   :: BUG == CATCH_UP_FROM_PEER && !IN(r, joined) && IN((r + 1) % 3, joined) -> \
      op = CatchUp; who = r; which = (r + 1) % 3
 

@@ -54,6 +54,7 @@ Cluster::Cluster(World& world, const Plan& plan)
     create(plan.directory ? directory_group : GroupId{group}, first_config(roster, settings));
   }
   has_tier_ = !plan.settings.tier.url.empty();
+  trusts_disks_ = plan.settings.trusts_disks;
   if (has_tier_) keep_making_cuts();
   const auto created = [this] {
     return std::ranges::all_of(nodes_, [this](Process* each) { return caught_up(*each->node()); });
@@ -216,7 +217,7 @@ std::function<bool()> Cluster::audit(NodeId node, GroupId group) {
   return [this, node, group, stable = checker(group).stable(), passed = std::make_shared<bool>(),
           ask_at = world_.now()]() mutable {
     const auto subject = answering(node, group);
-    if (!subject || subject->frontier < stable) return false;
+    if (!has_history(node, group) || subject->frontier < stable) return false;
     if (status(node, group)->role == ReplicaStatus::Role::failed) return false;
     if (stable == beginning_of_time) return true;
     if (!*passed && world_.now() >= ask_at) {

@@ -80,6 +80,7 @@ class Cluster {
   void replace(GroupId group, NodeId leaving, NodeId joining, bool at_once = false);
   void cancel(GroupId group, NodeId joining);
   bool has_directory() const { return checkers_.contains(directory_group); }
+  bool trusts_disks() const { return trusts_disks_; }  // S6. So none may go back to an old copy.
   bool amending() { return !administrator().idle(); }
 
   // Each replica's status, for the report of a failure.
@@ -108,6 +109,7 @@ class Cluster {
   Bucket bucket_{world_.random()};
   TierChecker tier_checker_{world_, bucket_, truth_};
   bool has_tier_ = false;
+  bool trusts_disks_ = false;
   std::map<GroupId, GroupChecker> checkers_;
   std::uint64_t spot_check_odds_;
   std::deque<Process> processes_;

@@ -50,6 +50,7 @@ Faults::Faults(Cluster& cluster, Reach reach)
   if (!is_calm() && random_.one_in(3)) strikes_.insert(strikes_.end(), 3, &Faults::narrow_link);
   bad_time_server_ = !is_calm() && random_.one_in(4);
   if (bad_time_server_) strikes_.insert(strikes_.end(), 3, &Faults::jump_clock);
+  if (cluster.trusts_disks()) std::erase(strikes_, &Faults::restore_old_disk);
   if (cluster.has_directory()) {
     // It would undo what it had not asked for.
     std::erase(strikes_, &Faults::replace_replica);
@@ -372,7 +373,7 @@ void Faults::restore_old_disk(Process& victim) {
 void Faults::damage_disk(Process& victim) {
   if (!may_harm_disk(victim)) return;
   world_.note("{}'s disk is damaged", victim.name());
-  victim.drive().flip_a_bit(reach_ == Reach::beyond_model);
+  victim.drive().flip_a_bit(reach_ == Reach::beyond_model || cluster_.trusts_disks());
   if (random_.one_in(2)) kill(victim);
 }
 

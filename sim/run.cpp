@@ -57,6 +57,8 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, Theme theme) {
   }
   if (plan.settings.kind == DatasetKind::live && plan.groups > 1 && random.one_in(2))
     plan.class_lateness = random.pick<Duration>({2ms, 30ms, 80ms});
+  plan.settings.trusts_disks = !plan.directory && reach != Faults::Reach::beyond_model &&
+                               theme != Theme::lost_site && random.one_in(8);
   return plan;
 }
 
@@ -171,6 +173,7 @@ class Run {
     constexpr GroupId group{0};
     const GroupChecker& checker = cluster_.checker(group);
     if (cluster_.checkers().size() > 1 || !is_live(checker) || cluster_.nodes().size() < 4) return;
+    world_.run_for(protocol::timing::request_lifetime);  // An earlier cancellation may still stand.
     demand_every_replica();
     Nodes roster = checker.latest().roster;
     const auto is_damaged = [](Process* node) { return node->drive().damaged(); };
@@ -199,7 +202,7 @@ class Run {
     second.drive().lose_power();
     if (!random.one_in(3)) {
       cluster_.excuse_disk(*second.node());
-      second.drive().restore(random.one_in(2) ? Drive::Image() : old);
+      second.drive().restore(cluster_.trusts_disks() || random.one_in(2) ? Drive::Image() : old);
     }
     demand_progress("beside a dead node and a reset one");
     second.start();
@@ -208,6 +211,28 @@ class Run {
     demand_whole_replicas();
     dead.start();
   }
+
+  // S6. Every machine loses power, and one stays dead.
+  void outlive_a_blackout() {
+    demand_every_replica();
+    std::vector<Process*>& nodes = cluster_.nodes();
+    if (std::ranges::any_of(nodes, [](Process* node) { return node->drive().damaged(); })) return;
+    lone_stall_max_.reset();
+    Process* const dead = world_.random().pick(nodes);
+    world_.note("all lose power, and {} stays dead", dead->name());
+    for (Process* node : nodes) {
+      node->kill();
+      node->drive().lose_power();
+    }
+    for (Process* node : nodes) {
+      if (node != dead) node->start();
+    }
+    bear_witness(world_.now());
+    demand_progress("after a blackout");
+    dead->start();
+  }
+
+  bool trusts_disks() const { return cluster_.trusts_disks(); }
 
   void demand_every_replica() {
     demand("every replica", [this] {
@@ -353,6 +378,7 @@ void run(World& world, Faults::Reach reach, Operator kind, Theme theme) {
   if (theme == Theme::lost_site) run.lose_a_site();
   if (world.random().one_in(2)) run.outlive_one_node();
   if (theme != Theme::many_writers && world.random().one_in(2)) run.outlive_two_faults();
+  if (run.trusts_disks()) run.outlive_a_blackout();
   run.finish_archive();
 }
 

@@ -10,6 +10,8 @@
 #include "admin/timing.h"
 #include "base/fail.h"
 #include "directory/placement.h"
+#include "directory/replacements.h"
+#include "directory/vacancy.h"
 #include "group/unfetched.h"
 #include "text/time_text.h"
 
@@ -209,6 +211,13 @@ void warn_of_groups(const Survey& survey, Diagnosis& diagnosis) {
       diagnosis.warnings.push_back(
           fmt::format("node {}, in {}: {}", raw(node), describe_group(id), replica.trouble));
     }
+    for (const NodeId node : group.roster) {
+      if (!is_lagging(survey.status.at(id), node)) continue;
+      diagnosis.warnings.push_back(
+          fmt::format("node {} is too slow for {}, which mostly goes on without it. A spare "
+                      "replaces it if that lasts",
+                      raw(node), describe_group(id)));
+    }
     if (const std::optional<ShortSpan> span = short_span_of(group, survey.status.at(id)))
       diagnosis.warnings.push_back(describe_short_span(id, *span));
     if (group.replacement) {
@@ -265,23 +274,29 @@ std::string fate_of_dead_replicas(const Survey& survey) {
   if (!survey.has_writer) return "no replica is replaced while the directory is down";
   if (!after)
     return "no spare will take a dead replica's place, because of `replace --after never`";
-  const std::set<NodeId> spares = directory::spares_of(*survey.catalog);
-  if (std::ranges::none_of(spares, is_running))
-    return "no spare will take a dead replica's place, because none is running";
+  std::set<NodeId> running = directory::nodes_of(*survey.catalog);
+  std::erase_if(running, std::not_fn(is_running));
   RoomForACopy room;
   for (const auto& [node, machine] : survey.nodes) {
     if (machine.facts) room.free_bytes[node] = machine.facts->free_bytes;
   }
-  const auto can_take_it = [&](NodeId node) { return is_running(node) && room.fits(node); };
+  directory::ReplacementPlanner planner(*survey.catalog, running, room);
+  const bool has_a_spare = std::ranges::any_of(directory::spares_of(*survey.catalog), is_running);
+  Duration wait = *after;
   for (const auto& [id, group] : survey.catalog->groups) {
-    if (group.replacement || std::ranges::all_of(group.roster, is_running)) continue;
-    room.fit_to(id, survey.status.at(id));
-    if (std::ranges::none_of(spares, can_take_it))
-      return fmt::format("no spare will take a dead replica's place in {}, because none has room",
-                         describe_group(id));
+    const GroupStatus& status = survey.status.at(id);
+    const auto dead =
+        std::ranges::find_if(group.roster, [&](NodeId node) { return !status.contains(node); });
+    if (dead == group.roster.end()) continue;
+    wait = std::min(wait, directory::vote_wait(*survey.catalog, group));
+    planner.fit_to(id, status);
+    if (group.replacement || planner.choose(*survey.catalog, group, *dead)) continue;
+    if (!has_a_spare) return "no spare will take a dead replica's place, because none is running";
+    return fmt::format("no spare will take a dead replica's place in {}, because none has room",
+                       describe_group(id));
   }
-  return fmt::format("a spare takes a dead replica's place after {}, if its group has two others",
-                     format_duration(*after));
+  return fmt::format("{} takes a dead replica's place after {}, if its group has two others",
+                     has_a_spare ? "a spare" : "a node in use", format_duration(wait));
 }
 
 void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {

@@ -104,6 +104,13 @@ bool keeps_at_least(const GroupStatus& status, Duration retention) {
          latest.retention.value_or(Duration::max()) >= retention;
 }
 
+// S6. Release 0.8.0 would drop the setting.
+Result<> check_all_can_trust_disks(Admin& admin) {
+  for (const auto& [group, status] : admin.status())
+    TRY(check_have_level(FeatureLevel::release_0_9, status));
+  return {};
+}
+
 }  // namespace
 
 // The catalogue does not show it: a group may never have heard that its retention was lengthened.
@@ -153,6 +160,21 @@ Result<std::vector<Hold>> Admin::await_keeping(const std::string& dataset,
 }
 
 Result<> Admin::set_dataset(const std::string& name, const DatasetOptions& options) {
+  if (options.trusts_disks) {
+    TRY(check_all_can_trust_disks(*this));
+    DatasetOptions rest = options;
+    rest.trusts_disks.reset();
+    TRY(set_dataset(name, rest));
+    TRY(set_options(name, {.trusts_disks = options.trusts_disks}));
+    return await_catalog("telling the directory's replicas", [this](const Catalog& latest) {
+      ClusterStatus status =
+          link_->poll({{directory_group, replicas_of(*latest.find(directory_group))}}, AskStatus{},
+                      directory::timing::brief_wait);
+      const ReplicaStatus* best = best_informed(status[directory_group]);
+      return best != nullptr &&
+             best->config->settings.trusts_disks == directory_trusts_disks(latest);
+    });
+  }
   if (!options.tier && !options.local_retention) return set_options(name, options);
   const CatalogPtr before = TRY(catalog());
   const Dataset& dataset = *TRY(before->dataset(name));

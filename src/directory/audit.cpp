@@ -172,6 +172,8 @@ class Auditor {
     add("max_skew", show_.duration(old->max_skew), show_.duration(head.max_skew));
     const auto frontier = [](bool majority) { return majority ? "majority" : "all"; };
     add("frontier", frontier(old->majority_frontier), frontier(head.majority_frontier));
+    const auto policy = [](bool trusts) { return trusts ? "trust" : "wait"; };
+    add("after_power_loss", policy(old->trusts_disks), policy(head.trusts_disks));
     for (const Trigger& trigger : old->triggers) {
       if (std::ranges::count(head.triggers, trigger.id, &Trigger::id) == 0) note(trigger, false);
     }

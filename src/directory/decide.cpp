@@ -113,6 +113,7 @@ Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   }
   TRY(take_tier(options, head));
   TRY(take_rollup(options, head));
+  head.trusts_disks = options.trusts_disks.value_or(head.trusts_disks);
   head.majority_frontier = options.majority_frontier.value_or(head.majority_frontier);
   if (options.lateness) TRY(take_lateness(options.sensor_class, *options.lateness, head));
   head.max_skew = options.max_skew.value_or(head.max_skew);
@@ -565,6 +566,7 @@ Settings settings_for(const DatasetHead& dataset, GroupId group) {
   for (const auto& [after, through] : dataset.lost) settings.lost.push_back({after, through});
   if (dataset.retention) settings.unchecked_from = unchecked_from(dataset);
   settings.name_changes = dataset.name_changes;
+  settings.trusts_disks = dataset.trusts_disks;
   settings.rollup = dataset.rollup;
   settings.rollup_retention = dataset.rollup_retention;
   settings.tier = {dataset.tier, dataset.local_retention};
@@ -591,7 +593,8 @@ bool settings_agree(const Settings& held, const Settings& wanted) {
   const auto content = [](const Settings& each) {
     return std::tie(each.idle, each.lateness, each.max_skew, each.retention, each.holds,
                     each.groups, each.labels_version, each.majority_frontier, each.tier,
-                    each.rollup, each.rollup_retention, each.lost, each.unchecked_from);
+                    each.rollup, each.rollup_retention, each.lost, each.unchecked_from,
+                    each.trusts_disks);
   };
   return held.version >= wanted.version || content(held) == content(wanted);
 }

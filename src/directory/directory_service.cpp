@@ -85,6 +85,13 @@ class DirectoryService::Impl {
 
   const std::vector<SharedBytes>& entries() const { return log_.entries(); }
 
+  Nodes nodes_unless_forced(GroupId group) const {
+    const Config* config = replica_.current();
+    const Stream* stream = config != nullptr ? config->find(log_.stream()) : nullptr;
+    if (!editor_ || stream == nullptr || stream->closed) return {};
+    return editor_->nodes_unless_forced(group);
+  }
+
   std::vector<std::string> troubles(Now now) const {
     return is_writer(now) ? editor_->troubles(now) : std::vector<std::string>();
   }
@@ -248,6 +255,10 @@ const std::vector<SharedBytes>& DirectoryService::entries() const { return impl_
 bool DirectoryService::is_writer(Now now) const { return impl_->is_writer(now); }
 
 std::vector<std::string> DirectoryService::troubles(Now now) const { return impl_->troubles(now); }
+
+Nodes DirectoryService::nodes_unless_forced(GroupId group) const {
+  return impl_->nodes_unless_forced(group);
+}
 
 Uptime DirectoryService::on_turn(Now now) { return impl_->on_turn(now); }
 

@@ -31,6 +31,10 @@ class DirectoryService {
   const std::vector<SharedBytes>& entries() const;
   bool is_writer(Now now) const;
 
+  // I9. The nodes that the group is on or is moving to. Empty if it has ever been forced, or unless
+  // this replica is the writer in its current term.
+  Nodes nodes_unless_forced(GroupId group) const;
+
   // What the writer keeps failing to do, for `status`.
   std::vector<std::string> troubles(Now now) const;
 

@@ -232,6 +232,7 @@ Result<> apply_entry(const Entry& entry, Catalog& catalog) {
     if (const auto* group = std::get_if<PutGroup>(&edit); group != nullptr && entry.time)
       note_idleness(group->group, *entry.time, catalog);
   }
+  catalog.forced.insert(entry.recovered.begin(), entry.recovered.end());
   for (const auto& each : entry.credentials) catalog.credentials[each.serial] = each.revoked;
   ++catalog.version;
   return {};

@@ -53,6 +53,15 @@ bool Editor::is_settled() const {
   return writer_.unacked().empty() && catalog_.version <= log_.entries().size();
 }
 
+Nodes Editor::nodes_unless_forced(GroupId group) const {
+  const Group* found = catalog_.find(group);
+  if (!in_charge() || catalog_.version < log_.entries().size() || found == nullptr ||
+      catalog_.forced.contains(group)) {
+    return {};
+  }
+  return replicas_of(*found);
+}
+
 void Editor::submit(Peer from, RequestId id, AskChange asked) {
   const auto waiting = std::ranges::find(requests_, id, &Request::id);
   if (waiting != requests_.end()) {

@@ -34,6 +34,8 @@ class Editor {
   // Otherwise `replay` has entries that may never be delivered.
   bool is_settled() const;
 
+  Nodes nodes_unless_forced(GroupId group) const;  // As in a DirectoryService.
+
   std::vector<std::string> troubles(Now now) const { return reconciler_.troubles(now); }
 
  private:

@@ -66,6 +66,17 @@ Nodes replicas_of(const Group& group) {
   return replicas;
 }
 
+bool is_lagging(const GroupStatus& status, NodeId node) {
+  return status.contains(node) && std::ranges::any_of(status, [node](const auto& peer) {
+           return contains(peer.second.lagging, node);
+         });
+}
+
+bool directory_trusts_disks(const Catalog& catalog) {
+  return std::ranges::any_of(catalog.datasets,
+                             [](const auto& each) { return each.second.trusts_disks; });
+}
+
 std::string describe_group(GroupId group) {
   return group == directory_group ? "the directory" : fmt::format("group {}", raw(group));
 }

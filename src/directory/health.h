@@ -30,6 +30,12 @@ Instant frontier_of(const GroupStatus& status);
 // The roster, and any node that is joining it.
 Nodes replicas_of(const Group& group);
 
+// V8. It is up, but a peer has left it out for most of the last ten seconds.
+bool is_lagging(const GroupStatus& status, NodeId node);
+
+// S6. The operator's word for any dataset is about the disks, and so holds for the directory too.
+bool directory_trusts_disks(const Catalog& catalog);
+
 // "group 7", or "the directory".
 std::string describe_group(GroupId group);
 
@@ -51,7 +57,8 @@ std::uint64_t size_of_a_copy(const GroupStatus& status);
 
 // A node to take the place of `leaving`, from those that are `running`: the spare that is furthest
 // from the rest of the roster, or the node that takes its other replicas if that is as far. A node
-// in use is taken only where each of those would put two copies on one host.
+// in use is taken only where each of those would put two copies on one host; or, on a
+// third host, if no spare can take the copy.
 // Nodes with room to spare come first, and one that the copy would not fit is never taken.
 Result<NodeId> choose_replacement(const Catalog& catalog, const Group& group, NodeId leaving,
                                   const std::set<NodeId>& running, const RoomForACopy& room = {});

@@ -158,6 +158,7 @@ std::optional<DatasetHead> Losses::take_back_settings(const DatasetHead& dataset
       }
       head.max_skew = lost.max_skew;
       head.majority_frontier = lost.majority_frontier;
+      head.trusts_disks = lost.trusts_disks;
       if (std::exchange(head.tier, lost.tier.url) != lost.tier.url) head.tier_sources.clear();
       head.local_retention = lost.tier.local_retention;
     }

@@ -10,6 +10,7 @@
 #include "directory/placement.h"
 #include "directory/survival.h"
 #include "directory/timing.h"
+#include "group/unfetched.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
@@ -36,13 +37,17 @@ std::optional<NodeId> joiner_in(const Config& config) {
 }
 
 // What the group has yet to do, if anything.
-std::optional<Amend> amendment_for(const Dataset* dataset, const Group& group,
+std::optional<Amend> amendment_for(const Catalog& catalog, const Group& group,
                                    const Config& config) {
   Amend amend;
-  if (dataset != nullptr) {
+  if (const Dataset* dataset = catalog.find(group.dataset)) {
     Settings wanted = settings_for(*dataset, group.id);
     if (!settings_agree(config.settings, wanted)) amend.settings = std::move(wanted);
     amend.finish = dataset->state == Dataset::State::finishing && !config.finished();
+  } else if (config.settings.trusts_disks != directory_trusts_disks(catalog)) {
+    amend.settings = config.settings;
+    amend.settings->trusts_disks = !config.settings.trusts_disks;
+    ++amend.settings->version;
   }
   const std::optional<NodeId> joiner = joiner_in(config);
   if (joiner && (!group.replacement || group.replacement->joining != *joiner ||
@@ -60,7 +65,7 @@ std::optional<Amend> amendment_for(const Dataset* dataset, const Group& group,
 GroupMessage request_for(const Catalog& catalog, const Group& group, const Config* config) {
   const Dataset* dataset = catalog.find(group.dataset);
   if (config != nullptr) {
-    if (std::optional<Amend> amend = amendment_for(dataset, group, *config)) return *amend;
+    if (std::optional<Amend> amend = amendment_for(catalog, group, *config)) return *amend;
   } else if (group.state == Group::State::forming) {
     return Create{first_config(replicas_of(group), settings_for(*dataset, group.id))};
   }
@@ -118,6 +123,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   if (found == watches_.end()) return losses_.on_stray(group, status);
   Watch& watch = found->second;
   if (!watch.silent_for.contains(from)) {
+    if (watch.vacancy) watch.vacancy->on_status(from, status);
     // A group of 0.2.0 has no life, and cannot be told from a lost dataset's of its id.
     if (watch.seek_at != never && is_verified(status) && is_known(watch.life) &&
         status.life == watch.life)
@@ -136,7 +142,7 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
   if (is_verified(kept) && kept.frontier > watch.passed.first && kept.frontier < end_of_time)
     watch.passed = {kept.frontier, now.steady};
   // One that joins with a full disk would never catch up, and its group would stay at two.
-  const bool joins_in_vain = kept.full && watch.joining == from;
+  const bool joins_in_vain = kept.full && (watch.joining == from || has_unfetched(kept));
   if (joins_in_vain) failed_to_join_.insert(from);
   if (kept.role != ReplicaStatus::Role::failed && !joins_in_vain && !is_cut_off(kept))
     watch.dead_for[from] = {};
@@ -170,7 +176,11 @@ void Reconciler::notice(const Entry& entry, const Catalog& catalog) {
   catalog_changed_ = true;
   planner_.reset();
   laggards_.clear();
-  if (watches_[directory_group].life != catalog.life) hasten(directory_group);
+  const Config* own = config_of(watches_[directory_group].status);
+  if (watches_[directory_group].life != catalog.life ||
+      (own != nullptr && own->settings.trusts_disks != directory_trusts_disks(catalog))) {
+    hasten(directory_group);
+  }
   for (const Edit& edit : entry.edits) {
     if (std::holds_alternative<SetRestoring>(edit)) due_ = long_ago;
     if (std::holds_alternative<PutNodes>(edit)) {
@@ -377,6 +387,7 @@ std::optional<Group> Reconciler::review_roster(const Catalog& catalog, const Gro
     return changed;
   }
   if (group.state == Group::State::forming) return std::nullopt;
+  if (std::optional<Group> back = review_vacancy(catalog, group, watch, now)) return back;
   return watch.replacing.note(replace_the_dead(catalog, group, watch, now), now);
 }
 
@@ -492,15 +503,36 @@ Edits Reconciler::review_dataset(const Catalog& catalog, const Dataset& dataset)
   return edits;
 }
 
+bool Reconciler::has_lost_its_vote(const Catalog& catalog, const Group& group, const Watch& watch,
+                                   NodeId node) {
+  const auto found = watch.dead_for.find(node);
+  return found != watch.dead_for.end() && found->second > vote_wait(catalog, group);
+}
+
+std::optional<Group> Reconciler::review_vacancy(const Catalog& catalog, const Group& group,
+                                                Watch& watch, Now now) {
+  if (watch.vacancy && !watch.vacancy->review(group, watch.status, now)) watch.vacancy.reset();
+  if (!watch.vacancy || !catalog.replace_after) return std::nullopt;
+  Group with = group;
+  with.replacement = watch.vacancy->way_back(catalog, group, watch.status);
+  if (!with.replacement) return std::nullopt;
+  RARE_PATH("directory: a node takes its place back");
+  watch.vacancy.reset();
+  return with;
+}
+
 Result<std::optional<Group>> Reconciler::replace_the_dead(const Catalog& catalog,
                                                           const Group& group, Watch& watch,
                                                           Now now) {
   const auto last_call = std::exchange(watch.last_call, std::nullopt);
   const auto is_dead = [&](NodeId node) {
-    const auto found = watch.dead_for.find(node);
-    return (found != watch.dead_for.end() &&
-            found->second > catalog.replace_after.value_or(timing::give_up_after)) ||
-           (node == watch.joining && watch.unreached_for > timing::give_up_after);
+    if (!group.replacement || node != group.replacement->joining)
+      return has_lost_its_vote(catalog, group, watch, node);
+    if (node == watch.joining && watch.unreached_for > timing::give_up_after) return true;
+    // A long copy is not thrown away so soon, unless the group is short of a voter.
+    return has_lost_its_vote(catalog, group, watch, group.replacement->leaving)
+               ? has_lost_its_vote(catalog, group, watch, node)
+               : watch.dead_for[node] > catalog.replace_after.value_or(timing::give_up_after);
   };
   if (group.replacement) {
     // It ends only when the whole new roster is up, so any death there must be dealt with first.
@@ -518,7 +550,7 @@ Result<std::optional<Group>> Reconciler::replace_the_dead(const Catalog& catalog
   }
   if (!catalog.replace_after) return std::nullopt;
   const auto dead = std::ranges::find_if(group.roster, is_dead);
-  if (dead == group.roster.end()) return std::nullopt;
+  if (dead == group.roster.end()) return replace_the_limping(catalog, group, watch, now);
   TRY(check_can_replace(group, watch.status, *dead));
   TRY(check_stayers_reach_the_tier(watch.status, *dead, replicas_of(group)));
   const ReplicaStatus& best = *best_informed(watch.status);
@@ -543,6 +575,34 @@ Result<std::optional<Group>> Reconciler::replace_the_dead(const Catalog& catalog
   planner_->note_begun(catalog, with);
   // The dead node may be back before this one is moved on.
   nodes_.unsettle(with.replacement->joining, now);
+  if (!watch.status.contains(*dead))
+    watch.vacancy.emplace(*with.replacement, *catalog.replace_after - watch.dead_for[*dead], now);
+  return with;
+}
+
+// V8. When a whole cluster is overloaded, many seem to limp, and moves would only add to the load.
+// So they go only to spares, and seldom.
+std::optional<Group> Reconciler::replace_the_limping(const Catalog& catalog, const Group& group,
+                                                     Watch& watch, Now now) {
+  const auto limping = std::ranges::find_if(
+      group.roster, [&](NodeId node) { return is_limping(watch.status, node); });
+  if (limping == group.roster.end() || now.steady < next_limping_at_ ||
+      !check_can_replace(group, watch.status, *limping) ||
+      !check_stayers_reach_the_tier(watch.status, *limping, replicas_of(group))) {
+    return std::nullopt;
+  }
+  const Result<NodeId> joining = choose_joiner(catalog, group, *limping, now);
+  const auto successor = catalog.successors.find(*limping);
+  const bool follows_others =
+      joining && successor != catalog.successors.end() && successor->second == *joining;
+  if (!joining || (!follows_others && !spares_of(catalog).contains(*joining))) return std::nullopt;
+  RARE_PATH("directory: a limping replica is replaced");
+  next_limping_at_ = now.steady + timing::between_limping_replicas;
+  failed_to_join_.insert(*limping);
+  spreader_.on_given_up(*limping, now);
+  Group with = group;
+  with.replacement = {*limping, *joining};
+  planner_->note_begun(catalog, with);
   return with;
 }
 
@@ -556,11 +616,13 @@ Result<NodeId> Reconciler::choose_joiner(const Catalog& catalog, const Group& gr
         room.free_bytes[node] = facts->free_bytes;
     }
     for (const auto& [id, other] : catalog.groups) {
-      if (!other.replacement) continue;
-      const NodeId joiner = other.replacement->joining;
       const GroupStatus& status = watches_[id].status;
-      room.deduct(joiner, size_of_a_copy(status) -
-                              (status.contains(joiner) ? status.at(joiner).stored_bytes : 0));
+      for (const auto& [node, replica] : status) {
+        if (has_unfetched(replica) || (other.replacement && other.replacement->joining == node))
+          room.deduct(node, size_of_a_copy(status) - replica.stored_bytes);
+      }
+      if (other.replacement && !status.contains(other.replacement->joining))
+        room.deduct(other.replacement->joining, size_of_a_copy(status));
     }
     planner_.emplace(catalog, running, std::move(room));
     planner_until_ = now.steady + timing::repeat_every;
@@ -593,7 +655,7 @@ Edits Reconciler::review_spread(const Catalog& catalog, Now now) {
 std::optional<std::uint64_t> Reconciler::size_if_idle(const Catalog& catalog,
                                                       const Group& group) const {
   const auto watch = watches_.find(group.id);
-  if (watch == watches_.end()) return std::nullopt;
+  if (watch == watches_.end() || watch->second.vacancy) return std::nullopt;
   const GroupStatus& status = watch->second.status;
   const Config* config = config_of(status);
   if (config == nullptr || !std::ranges::equal(config->roster, group.roster) ||
@@ -664,6 +726,10 @@ GroupMessage Reconciler::next_request(const Catalog& catalog, const Group& group
   const Dataset* dataset = catalog.find(group.dataset);
   const Config* config = config_of(watch.status);
   GroupMessage request = request_for(catalog, group, config);
+  if (auto* amend = std::get_if<Amend>(&request); amend != nullptr && amend->replace) {
+    amend->replace->at_once = group.replacement->cause == Group::Replacement::Cause::death ||
+                              has_lost_its_vote(catalog, group, watch, amend->replace->leaving);
+  }
   if (dataset == nullptr) return request;
   // E2. After a restart, full disks may keep every replica from being verified.
   if (config == nullptr && is_one_of<AskStatus>(request) &&
@@ -744,6 +810,7 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
       telling.clock = time_beside(*dataset, group.id, now);
     telling.wants_moves =
         dataset != nullptr && !dataset->archive && !lost_moves_.has_heard(group.id);
+    if (watch.vacancy) telling.history_can_wait = watch.vacancy->history_can_wait(node, now);
     network_.send(peer_of(node), {group.id, telling, watch.life});
     if (!is_one_of<AskStatus>(request))
       network_.send(peer_of(node), {group.id, request, watch.life});
@@ -751,6 +818,8 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
     // It is counted before the answer comes, and `replace_after` may just have been shortened.
     watch.dead_for[node] += std::min(round, quiet_interval(catalog));
   }
+  if (watch.vacancy && !contains(replicas, watch.vacancy->away()))
+    network_.send(peer_of(watch.vacancy->away()), {group.id, AskStatus{}, watch.life});
   if (dataset != nullptr && dataset->groups.front() == group.id) seek_lost_group(catalog, *dataset);
   if (dataset != nullptr) seek_replicas(catalog, group, watch, now);
   const auto joiner = joining ? watch.status.find(*joining) : watch.status.end();

@@ -10,6 +10,7 @@
 #include "directory/lost_moves.h"
 #include "directory/replacements.h"
 #include "directory/spreading.h"
+#include "directory/vacancy.h"
 
 namespace freezeframe::directory {
 
@@ -73,6 +74,7 @@ class Reconciler {
     // A replica that is about to be replaced, and for how long it has been asked since.
     std::optional<std::pair<NodeId, Duration>> last_call;
     std::optional<NodeId> joining;
+    std::optional<Vacancy> vacancy;
     Duration unreached_for{};  // That one answers, but has not heard of the group from its peers.
     std::optional<Instant> listed_at;  // A bound of its anchors, once they list this group.
     std::optional<Config> elsewhere;   // Of a replica on a node that the catalogue lacks.
@@ -110,6 +112,12 @@ class Reconciler {
   Edits review_dataset(const Catalog& catalog, const Dataset& dataset);
   Result<std::optional<Group>> replace_the_dead(const Catalog& catalog, const Group& group,
                                                 Watch& watch, Now now);
+  std::optional<Group> replace_the_limping(const Catalog& catalog, const Group& group, Watch& watch,
+                                           Now now);
+  static std::optional<Group> review_vacancy(const Catalog& catalog, const Group& group,
+                                             Watch& watch, Now now);
+  static bool has_lost_its_vote(const Catalog& catalog, const Group& group, const Watch& watch,
+                                NodeId node);
   Result<NodeId> choose_joiner(const Catalog& catalog, const Group& group, NodeId dead, Now now);
   Edits review_spread(const Catalog& catalog, Now now);
   std::optional<std::uint64_t> size_if_idle(const Catalog& catalog, const Group& group) const;
@@ -145,6 +153,7 @@ class Reconciler {
   Uptime due_ = long_ago;
   std::set<NodeId> failed_to_join_;
   Uptime ask_nodes_at_ = long_ago;
+  Uptime next_limping_at_ = long_ago;
   Uptime spread_at_ = long_ago;
   LastError draining_;
   std::set<GroupId> spreading_;  // When the step of one ends, the next may begin at once.

@@ -28,36 +28,43 @@ Result<NodeId> ReplacementPlanner::choose(const Catalog& catalog, const Group& g
       spares.insert(std::ranges::upper_bound(spares, node), node);
   }
   std::erase_if(spares, is_barred);
-  if (spares.empty()) {
-    return fail(ErrorCode::unsafe,
-                "no spare node is running, so {} would be left with two copies; add a node to the "
-                "cluster file and start it",
-                describe_group(group.id));
-  }
+  const bool any_runs = !spares.empty();
   // A spare like the nodes of a well filled cluster has no more room than they have.
   const bool is_tight = std::ranges::none_of(spares, is_ample);
   std::erase_if(spares,
                 [&](NodeId node) { return is_tight ? !room_.fits(node) : !is_ample(node); });
-  if (spares.empty()) {
+  Nodes staying;
+  std::ranges::remove_copy(group.roster, std::back_inserter(staying), leaving);
+  const auto on_its_host = [&](NodeId node) {
+    return chooser_.topology().crowding_beside(node, span_of(staying)).at(raw(Domain::host));
+  };
+  const std::optional<NodeId> spare = chooser_.best_to_join(catalog, spares, successor, staying);
+  if (spare && on_its_host(*spare) == 0) return *spare;
+  const auto is_no_better = [&](NodeId node) {
+    if (spare) return on_its_host(node) >= on_its_host(*spare);
+    const Topology& topology = chooser_.topology();
+    return std::ranges::any_of(staying, [&](NodeId stayer) {
+      return topology.place_of(stayer, Domain::host) == topology.place_of(node, Domain::host);
+    });
+  };
+  std::vector<NodeId> others = usable_;
+  std::erase_if(others, [&](NodeId node) {
+    return is_no_better(node) || is_barred(node) || !is_ample(node);
+  });
+  if (const std::optional<NodeId> other = chooser_.best_to_join(catalog, others, {}, staying))
+    return *other;
+  if (spare) return *spare;
+  if (any_runs) {
     return fail(
         ErrorCode::unsafe,
         "no spare node has room for {}, which needs {} MB and would be left with two copies; "
         "make room, or add a node",
         describe_group(group.id), (std::max(room_.size, room_.least) >> 20) + 1);
   }
-  Nodes staying;
-  std::ranges::remove_copy(group.roster, std::back_inserter(staying), leaving);
-  const auto on_its_host = [&](NodeId node) {
-    return chooser_.topology().crowding_beside(node, span_of(staying)).at(raw(Domain::host));
-  };
-  const NodeId spare = *chooser_.best_to_join(catalog, spares, successor, staying);
-  const std::uint8_t shared = on_its_host(spare);
-  if (shared == 0) return spare;
-  std::vector<NodeId> others = usable_;
-  std::erase_if(others, [&](NodeId node) {
-    return on_its_host(node) >= shared || is_barred(node) || !is_ample(node);
-  });
-  return chooser_.best_to_join(catalog, others, {}, staying).value_or(spare);
+  return fail(ErrorCode::unsafe,
+              "no spare node is running, so {} would be left with two copies; add a node to the "
+              "cluster file and start it",
+              describe_group(group.id));
 }
 
 void ReplacementPlanner::note_begun(const Catalog& catalog, const Group& group) {

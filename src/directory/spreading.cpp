@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "directory/placement.h"
 #include "directory/timing.h"
+#include "group/unfetched.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -55,6 +56,7 @@ std::optional<std::uint64_t> size_if_well(const Group& group, const GroupStatus&
   for (const NodeId node : group.roster) {
     const auto replica = status.find(node);
     if (replica == status.end() || !is_verified(replica->second) ||
+        has_unfetched(replica->second) ||
         !check_stayers_reach_the_tier(status, node, replicas_of(group))) {
       return std::nullopt;
     }

@@ -42,7 +42,8 @@ bool is_working(const GroupStatus& status, NodeId node) {
   const ReplicaStatus& replica = found->second;
   const bool trails = replica.role == ReplicaStatus::Role::learner &&
                       replica.frontier < frontier_of(status) - timing::trails_after;
-  return is_verified(replica) && !replica.full && !trails && unheard_by(replica).empty();
+  return is_verified(replica) && !replica.full && !trails && !is_lagging(status, node) &&
+         unheard_by(replica).empty();
 }
 
 Survival survival_of(const Catalog& catalog,

@@ -56,6 +56,9 @@ constexpr Duration quiet_interval_max = 2s;
 // With automatic replacement off, one that is under way is still given up after this long.
 constexpr Duration give_up_after = 30s;
 
+// Limping replicas are replaced no more often than this.
+constexpr Duration between_limping_replicas = 5s;
+
 // A status older than this says nothing of the present.
 constexpr Duration status_life = 5 * repeat_every;
 
@@ -67,6 +70,13 @@ constexpr Duration between_archives = 250ms;
 constexpr Duration seek_interval_min = status_life;
 constexpr Duration seek_interval_max = 20s;
 constexpr Duration between_seeks = 20ms;
+
+// --- vacancy.cpp
+
+// A dead replica loses its vote after this part of `replace_after`, but no sooner than the second:
+// a process that has crashed is back by then.
+constexpr int vote_waits_per_copy = 6;
+constexpr Duration vote_wait_min = 5s;
 
 // --- spreading.cpp
 

@@ -21,7 +21,7 @@ void Canvass::overhear(NodeId from, const Message& message, Now now) {
     return !peer.verified ||
            std::ranges::any_of(peer.unheard, [this](NodeId node) { return node != state_.self; });
   };
-  if (hello != nullptr && lacks_a_majority(*hello) && !hello->has_left && may_have_forgotten() &&
+  if (hello != nullptr && lacks_a_majority(*hello) && !hello->has_left && has_questions() &&
       (state_.intact() || (hello->intact && hello->accepted != Term{}))) {
     needed_until_ = now.steady + timing::presence;
     life_ = state_.intact() ? state_.shown_life : message.life;
@@ -33,6 +33,7 @@ void Canvass::overhear(NodeId from, const Message& message, Now now) {
 void Canvass::on_answer(NodeId from, const ReplicaStatus& status) {
   CanvassAnswer answer = status.canvassed.value_or(CanvassAnswer{round_});
   if (answer.canvass != round_ || status.role == ReplicaStatus::Role::failed) return;
+  on_directorys_word(from, answer);
   this_round_[from] = std::move(answer);
   if (differ(status.life, life_)) return;
   Term& branch = branches_[from];
@@ -44,17 +45,36 @@ void Canvass::on_answer(NodeId from, const ReplicaStatus& status) {
     branch = std::max(branch, status.config->term);
 }
 
+// I9. The writer alone may have been deposed. But two replicas that were at work in its term, after
+// this one started, show that no other writer had logged anything by then.
+void Canvass::on_directorys_word(NodeId from, const CanvassAnswer& answer) {
+  if (answer.directory_term == Term{}) return;
+  of_the_directory_[from] = answer;
+  for (const auto& [writer, word] : of_the_directory_) {
+    const auto agrees = [&term = word.directory_term](const auto& each) {
+      return each.second.directory_term == term;
+    };
+    if (word.listed_on.empty() || std::ranges::count_if(of_the_directory_, agrees) < 2) continue;
+    RARE_PATH("replica: the directory says where its group is");
+    listed_on_ = word.listed_on;
+  }
+}
+
 // Every branch of a finished archive has the same records.
 bool Canvass::may_have_forgotten() const {
   if (!state_.intact()) return true;
   const Config& accepted = *state_.vote.accepted;
   return !state_.trusted() && !is_disk_current_ && !accepted.finished() &&
+         !accepted.settings.trusts_disks &&
          !has_name(accepted.names, state_.self, state_.incarnation);
 }
 
-bool Canvass::is_needed(Now now) const {
-  return now.steady < needed_until_ && may_have_forgotten();
+// S6. A disk that has forgotten nothing may still have been given up while it was away.
+bool Canvass::has_questions() const {
+  return may_have_forgotten() || (!state_.trusted() && state_.vote.accepted->settings.trusts_disks);
 }
+
+bool Canvass::is_needed(Now now) const { return now.steady < needed_until_ && has_questions(); }
 
 Uptime Canvass::on_turn(Now now) {
   if (!is_needed(now)) return never;
@@ -147,9 +167,13 @@ Term Canvass::least_term_of_peers(Now now) const {
 
 bool Canvass::is_complete() const { return unconfirmed().size() <= silent_max; }
 
+bool Canvass::is_open() const { return has_questions() && listed_on_.empty() && !is_complete(); }
+
 void Canvass::tell(Report& report) const {
-  if (!may_have_forgotten()) return;
-  report.canvassing = !is_complete();
+  if (!has_questions()) return;
+  report.canvassed = is_complete();
+  report.canvassing = !report.canvassed && may_have_forgotten();
+  report.listed_on = listed_on_;
   if (!report.intact || latest_branch() > state_.accepted_term())
     report.branch_elsewhere = latest_branch();
 }

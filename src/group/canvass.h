@@ -1,5 +1,6 @@
 // I6. An empty, damaged or old disk may have taken part in a forced recovery, and forgotten it. So
-// it is no witness that its roster still stands until it has asked the cluster's other nodes.
+// it is no witness that its roster still stands until it has asked the cluster's other nodes, or
+// the directory has said where the group is (I9).
 #pragma once
 
 #include "group/peer_table.h"
@@ -24,7 +25,8 @@ class Canvass {
   void overhear(NodeId from, const Message& message, Now now);
   Uptime on_turn(Now now);
 
-  bool is_complete() const;
+  // A report that it sent now would have to be followed by another.
+  bool is_open() const;
   void tell(Report& report) const;
   void describe(ReplicaStatus& status, Now now) const;
 
@@ -32,7 +34,10 @@ class Canvass {
   using Answers = std::map<NodeId, CanvassAnswer>;
 
   void on_answer(NodeId from, const ReplicaStatus& status);
+  void on_directorys_word(NodeId from, const CanvassAnswer& answer);
   bool may_have_forgotten() const;
+  bool has_questions() const;
+  bool is_complete() const;
   bool is_needed(Now now) const;
   Nodes excused_by(const Answers& answers) const;
   Nodes silent_in(const Answers& answers) const;
@@ -52,6 +57,8 @@ class Canvass {
   Answers this_round_;
   Answers last_round_;
   std::map<NodeId, Term> branches_;
+  std::map<NodeId, CanvassAnswer> of_the_directory_;  // Each replica's last.
+  Nodes listed_on_;
 };
 
 }  // namespace freezeframe::protocol

@@ -52,10 +52,9 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
 void Fetcher::copy_base(NodeId source) {
   // E7. A replica that counts already may have the only other copy of its log, which the base ends.
   const Config* config = goal();
-  const bool files_may_follow =
-      config != nullptr && config->level >= FeatureLevel::release_0_9 &&
-      config->settings.kind == DatasetKind::live &&
-      (!state_.intact() || (!config->joint && !contains(config->roster, state_.self)));
+  const bool files_may_follow = config != nullptr && config->level >= FeatureLevel::release_0_9 &&
+                                config->settings.kind == DatasetKind::live &&
+                                (!state_.intact() || !has_a_vote(*config, state_.self));
   state_.store.copy_base(source, state_.committed ? &*state_.committed : nullptr, files_may_follow);
 }
 

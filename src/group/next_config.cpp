@@ -64,8 +64,20 @@ void forget_old_streams(Config& config, const Reports& reports) {
   });
 }
 
-bool has_a_vote(const Config& config, NodeId node) {
-  return contains(config.roster, node) || (config.joint && contains(config.next_roster, node));
+// I9. By the directory's word, the group has not gone to other nodes.
+bool is_listed_as(const Config& base, const Report& report) {
+  return base.level >= FeatureLevel::release_0_9 &&
+         std::ranges::all_of(base.roster,
+                             [&](NodeId node) { return contains(report.listed_on, node); });
+}
+
+// S6. Intact disks that go on without the third may have been given up while they were away.
+bool may_have_been_given_up(const Config& base, const Reports& reports, const Voters& voters) {
+  if (!base.settings.trusts_disks) return false;
+  const Config wary{.roster = base.roster, .next_roster = base.next_roster, .joint = base.joint};
+  return !is_quorum(wary, voters, false) && std::ranges::none_of(reports, [&](const auto& each) {
+    return each.second.canvassed || is_listed_as(base, each.second);
+  });
 }
 
 // R2. A replica that has left is empty, but not as a lost disk is: it knows that the group moved
@@ -74,7 +86,8 @@ bool has_a_vote(const Config& config, NodeId node) {
 bool is_superseded(const Config& base, const Reports& reports) {
   const auto knows_better = [&](const auto& each) {
     const auto& [node, report] = each;
-    const bool may_yet_know = report.canvassing && has_a_vote(base, node);  // I6
+    const bool may_yet_know =
+        report.canvassing && has_a_vote(base, node) && !is_listed_as(base, report);  // I6
     // A replica of release 0.8.0 that is canvassing claims to have retired in this very term.
     const bool has_retired = report.retired_in > base.term &&
                              (report.retired_in != report.term || has_a_vote(base, node));
@@ -125,7 +138,8 @@ Reports on_branch_of(const Config& base, Reports reports) {
               .retired_in = report.retired_in,
               .settled = end_of_time,
               .canvassing = report.canvassing,
-              .branch_elsewhere = report.branch_elsewhere};
+              .branch_elsewhere = report.branch_elsewhere,
+              .listed_on = report.listed_on};
   }
   return reports;
 }
@@ -149,8 +163,9 @@ bool are_enough(const Config& base, const Reports& reports, const Voters& voters
   if (!is_quorum(base, voters, trust_disks)) return false;
   // A replica that missed its Create would be the one bad disk that the new group can bear.
   const auto blank = [](const auto& each) { return !each.second.accepted; };
-  return trust_disks || (!is_superseded(base, reports) &&
-                         (base.term != Term{} || std::ranges::none_of(reports, blank)));
+  return trust_disks ||
+         (!is_superseded(base, reports) && !may_have_been_given_up(base, reports, voters) &&
+          (base.term != Term{} || std::ranges::none_of(reports, blank)));
 }
 
 // Once a majority has accepted that an archive is finished, no replica can have more of it.

@@ -111,8 +111,24 @@ Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {
     std::ranges::copy_if(replicas(), std::back_inserter(unheard_),
                          [&](NodeId node) { return node != state_.self && !is_up(node, now); });
     greet_all(urgent || state_.has_left);
+    limps_.note(left_out(now), now);
   }
   return std::min(next().overdue, wanted ? never : now.steady + answers_wanted_in);
+}
+
+// Only a member judges. One that is down, full or still starting has another ailment.
+Nodes PeerTable::left_out(Now now) const {
+  const Epoch* epoch = state_.rows.latest_epoch();
+  if (!state_.working() || epoch == nullptr || !contains(epoch->view.members, state_.self))
+    return {};
+  Nodes nodes;
+  for (const auto& [node, peer] : entries_) {
+    if (contains(state_.current->roster, node) && !contains(epoch->view.members, node) &&
+        peer.hello.verified && !peer.hello.full &&
+        now.steady < peer.heard_at + timing::unheard_after)
+      nodes.push_back(node);
+  }
+  return nodes;
 }
 
 Hello PeerTable::own_hello() const {
@@ -226,6 +242,7 @@ void PeerTable::describe(ReplicaStatus& status) const {
   Nodes nodes{state_.self};
   for (const auto& [node, incarnation] : admitted_) nodes.push_back(node);
   status.know_wide_rows = status.know_given_way = status.know_tolerances = nodes;
+  limps_.describe(status);
 }
 
 bool PeerTable::has_stranger(const Config& config, Now now) const {

@@ -8,6 +8,7 @@
 #include "group/disk_vouching.h"
 #include "group/distance.h"
 #include "group/group_clock.h"
+#include "group/limp_watch.h"
 #include "group/quorum.h"
 #include "group/silence.h"
 
@@ -115,6 +116,7 @@ class PeerTable {
   };
 
   bool may_be_a_stray(NodeId from, Entry& peer, Incarnation incarnation, Now now) const;
+  Nodes left_out(Now now) const;
   Incarnation name_for(NodeId node, const Entry& peer) const;
 
   const ReplicaState& state_;
@@ -123,6 +125,7 @@ class PeerTable {
   FewByKey<NodeId, Entry, 2> entries_;
   FewByKey<NodeId, Incarnation, 2> admitted_;  // The last to greet as release 0.8.0 or later.
   Distance distance_{state_};
+  LimpWatch limps_;
   Nodes unheard_;
   Nodes rumoured_;
   CrashNote crash_note_;

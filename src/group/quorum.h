@@ -16,6 +16,8 @@ using Voters = std::vector<Voter>;
 // `trust_disks` is an operator's word that an intact disk is not an old one.
 bool is_quorum(const Config& config, const Voters& voters, bool trust_disks);
 
+bool has_a_vote(const Config& config, NodeId node);
+
 // Whether the node may propose a term on top of this config. It must be in every roster, so that
 // no lower term can pass without it. Otherwise a voter could report, lose its disk and with it the
 // promise, and help a lower term to commit behind the report's back.

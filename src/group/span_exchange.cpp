@@ -32,7 +32,7 @@ Surplus surplus_of(const Hello& giver, const Hello& taker, const Config& config)
   const Inventory lacks = inventory_in(taker);
   if (lacks.without_late_view.empty()) return {};
   const Spans offered = common(either(config.settings.holds, {{has.expiry, end_of_time}}),
-                               without({{beginning_of_time, has.through}}, unfetched_by(giver)));
+                               {{beginning_of_time, has.through}});
   Surplus surplus{without(common(offered, lacks.without_records), has.without_records)};
   // Otherwise neither has the late records that were logged in between.
   if (has.through >= lacks.horizon)
@@ -45,6 +45,7 @@ Surplus surplus_of(const Hello& giver, const Hello& taker, const Config& config)
 // to a replica that takes another's place, and from one that has left.
 Spans spans_to_fetch(const Hello& giver, const Hello& taker, bool taker_is_new,
                      const Config& config) {
+  if (has_unfetched(giver)) return {};  // E7
   Spans spans = surplus_of(giver, taker, config).all();
   if (spans.empty() || giver.has_left || (taker_is_new && giver.verified && !giver.full)) {
     return spans;

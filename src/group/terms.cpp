@@ -65,7 +65,7 @@ void Terms::report(Now now) {
   report.clock = std::max(clock_.steadied(now).wall, clock_.kept(now));
   report.uptime = now.steady - state_.started_at;
   canvass_.tell(report);
-  report_was_early_ = report.canvassing;
+  report_was_early_ = canvass_.is_open();
   if (report.accepted) {
     const Store::Final kept = state_.store.final_under(*report.accepted);
     report.final_through = kept.through;
@@ -167,7 +167,7 @@ void Terms::advance(Now now) {
   }
   if (state_.vote.promised <= std::max(state_.accepted_term(), state_.committed_term()))
     report_was_early_ = false;
-  report_owed_ = report_owed_ || (report_was_early_ && canvass_.is_complete());
+  report_owed_ = report_owed_ || (report_was_early_ && !canvass_.is_open());
   if (state_.vote_synced && std::exchange(report_owed_, false)) report(now);
   notice_commit(state_.vote.accepted, now);
   notice_commit(state_.offered, now);

@@ -246,7 +246,10 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
     const Refused refused{append->batch.stream, too_old_error("writer")};
     return host_.network.send(from, {group_, GroupMessage(refused), life_});
   }
-  if (const auto* amend = std::get_if<Amend>(&message); amend != nullptr && amend->trust_disks) {
+  if (auto* amend = std::get_if<Amend>(&message); amend != nullptr && amend->trust_disks) {
+    // I9. The directory would go on saying that the group is on its old nodes.
+    if (!amend->is_noted && host_.has_directory && group_ != directory_group)
+      amend->stand_ins.clear();
     if (const protocol::CrashNote* note = parts_->replica.note_before_force())
       put_crash_note(*note);
   }
@@ -307,6 +310,19 @@ void HostedGroup::greet_peers() const {
 std::span<const SharedBytes> HostedGroup::directory_entries() const {
   return parts_ && parts_->directory ? parts_->directory->entries()
                                      : std::span<const SharedBytes>();
+}
+
+// A directory that has been forced may have lost its word of another recovery.
+void HostedGroup::answer_canvass(GroupId group, CanvassAnswer& answer) const {
+  if (phase_ != Phase::running || !parts_->directory) return;
+  const protocol::ReplicaState& state = parts_->replica.state();
+  if (!state.verified || !state.working() || state.current->joint ||
+      !contains(state.current->roster, host_.id) ||
+      state.current->recovery.value_or(Recovery()).term != Term{}) {
+    return;
+  }
+  answer.directory_term = state.current->term;
+  answer.listed_on = parts_->directory->nodes_unless_forced(group);
 }
 
 void HostedGroup::overhear(NodeId from, GroupId group, const GroupMessage& message, Now now) {

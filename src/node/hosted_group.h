@@ -43,6 +43,9 @@ class HostedGroup final : private Store::Listener {
   // Those that this replica has delivered, if it is the directory's.
   std::span<const SharedBytes> directory_entries() const;
 
+  // I9. Of the directory's group: what it can tell a replica of `group` that canvasses.
+  void answer_canvass(GroupId group, CanvassAnswer& answer) const;
+
   ReplicaStatus status(Now now) const;
 
   bool is_dropped() const { return dropped_; }

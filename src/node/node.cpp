@@ -170,6 +170,8 @@ void Node::send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, N
   status.canvassed = {canvass, process_};
   if (const std::optional<UnusedNodes>& unused = drained_.nodes(); unused && canvass != Nonce{})
     status.canvassed = {canvass, process_, unused->drained, unused};
+  if (const HostedGroup* directory = canvass != Nonce{} ? find(directory_group) : nullptr)
+    directory->answer_canvass(group, *status.canvassed);
   // A directory of release 0.8.0 would let a node with no place vouch for any other.
   status.canvassed->place = host_.tier.run.place_checksum();
   if (group == directory_group) {

@@ -303,7 +303,12 @@ class StoredHistory final : public History {
 
   void on_message(Peer from, CopyMessage&& message, Now now) override {
     if (failed_) return;
-    if (const auto* ask = std::get_if<AskChunk>(&message)) source_.on_ask(from, *ask, now);
+    if (const auto* ask = std::get_if<AskChunk>(&message)) {
+      // E7. A merge would take this base's word for files that no replica may have.
+      if (copier_.backfill().active() && ask->file == current_base && ask->needs_no_batches)
+        return send_(from, FileChunk{ask->serial});
+      source_.on_ask(from, *ask, now);
+    }
     const auto* chunk = std::get_if<FileChunk>(&message);
     if (chunk == nullptr) return;
     if (!chunk->facts && chunk->vouchers.empty()) return copier_.on_chunk(from, *chunk, now);

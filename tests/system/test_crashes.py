@@ -18,6 +18,7 @@ def members(cluster: Cluster) -> list[int]:
 
 def test_the_group_goes_on_and_a_spare_joins(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=1)
+    cluster("replace", "--after", "never")
     with SteadyLoad(cluster) as load:
         cluster.kill(2)
         for node in 1, 0, 1, 1:
@@ -25,7 +26,7 @@ def test_the_group_goes_on_and_a_spare_joins(make_cluster: MakeCluster) -> None:
             cluster.kill(node)
             start_nodes(cluster, node)
             load.wait_for_progress()
-            cluster("replace", "--after", "30s")  # The directory has gone on too.
+            cluster("replace", "--after", "1h")  # The directory has gone on too.
         cluster("replace", "--after", "1s")
         eventually(lambda: members(cluster) == [0, 1, 3] and
                    not status(cluster)["groups"][0]["replacing"])

@@ -67,6 +67,7 @@ def test_nothing_goes_to_a_drained_node_until_that_is_undone(make_machines: Make
 
 def test_a_drain_that_would_cost_a_majority_is_refused(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=1)
+    cluster("replace", "--after", "never")
     assert "no other node can take it" in cluster("drain", 0, 1, expect=8).stderr
     assert "no node 9" in cluster("drain", 9, expect=None).stderr
     assert "no node is in a rack" in cluster("drain", "--rack", "attic", expect=None).stderr

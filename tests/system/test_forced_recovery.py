@@ -82,6 +82,7 @@ def test_a_stale_survivor_changes_no_answer(make_cluster: MakeCluster) -> None:
 
 def test_the_mark_needs_no_directory(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=2)
+    cluster("replace", "--after", "never")
     save(cluster, "breaker", 0)
     cluster.kill(2)
     tripped = save(cluster, "breaker", 1)

@@ -157,6 +157,7 @@ def test_a_replica_that_stays_dead_is_replaced_unasked(make_cluster: MakeCluster
 
 def test_replace_refuses_to_endanger_a_majority(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(spares=1)
+    cluster("replace", "--after", "never")
     cluster.kill(4)
     assert "node 4 does not answer" in cluster.run("replace", 3, expect=8).stderr
     assert "already" in cluster.run("replace", 4, "--with", 5, expect=8).stderr

@@ -109,6 +109,7 @@ def test_one_that_is_replaced_while_away_hands_it_over(make_cluster: MakeCluster
 
 def test_one_that_never_came_back_in_time_hands_over_its_log(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=1, spares=1)
+    cluster("replace", "--after", "never")
     instant = save(cluster, "relay")
     cluster("verify", save(cluster, "relay"), "--wait", "60s")
     answer = digest(cluster, instant)

@@ -21,6 +21,7 @@ def test_a_replica_whose_files_are_deleted_copies_them_again(trio: Cluster) -> N
 
 def test_a_replaced_node_deletes_a_dataset_that_was_dropped(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(groups=2, spares=1)
+    cluster("replace", "--after", "never")
     save(cluster, "meter")
     cluster.kill(5)
     cluster("replace", 5)

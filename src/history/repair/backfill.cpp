@@ -36,6 +36,13 @@ bool LackingFiles::list(const std::vector<FileRef>& files, std::vector<FileRef>&
   return all_here;
 }
 
+Duration pause_to_gain(const FileRef& file, const HistoryShape& shape, Duration polite) {
+  constexpr std::int64_t lead_over_ingest = 8;
+  if (file.is_late()) return polite;
+  const auto chunks = static_cast<std::int64_t>(file.size / shape.chunk_bytes + 1);
+  return std::min(polite, (file.to - file.from) / chunks / lead_over_ingest);
+}
+
 Result<> save_fetched(const Folder& folder, const FileRef& file, ByteSpan bytes,
                       std::uint64_t floor) {
   if (!TreeFile::check(file, bytes)) return fail({ErrorCode::not_found, {}});
@@ -139,7 +146,8 @@ Uptime Backfill::start_download(Now now) {
   sources.erase(std::remove_if(sources.begin(), sources.end(), is_out), sources.end());
   if (!sources.empty()) {
     download_.emplace(sources[downloads_++ % sources.size()], file.name, file.size, serial_++,
-                      timing::chunk_pause, serialize(file), patience_);
+                      pause_to_gain(file, store_.shape, timing::chunk_pause), serialize(file),
+                      patience_);
     return never;
   }
   if (std::exchange(asked_, {}).empty()) return rest_until_ = now.steady + timing::tick;

@@ -19,6 +19,10 @@ struct LackingFiles {
   bool list(const std::vector<FileRef>& files, std::vector<FileRef>& lacking);
 };
 
+// The pause between a file's chunks: `polite`, unless the copy would then hardly gain on the
+// ingest.
+Duration pause_to_gain(const FileRef& file, const HistoryShape& shape, Duration polite);
+
 // Saves a peer's file, if it is sound (or else `not_found`) and leaves `floor` free. Blocks.
 Result<> save_fetched(const Folder& folder, const FileRef& file, ByteSpan bytes,
                       std::uint64_t floor);

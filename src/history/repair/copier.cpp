@@ -13,9 +13,6 @@ constexpr std::uint64_t base_size_max = 512 << 20;
 // A file may expire at the peer in mid-copy. One that is missing each time is damaged there.
 constexpr unsigned setbacks_max = 3;
 
-// However polite, a copy takes a file this many times faster than its records were written.
-constexpr std::int64_t lead_over_ingest = 8;
-
 constexpr std::size_t damaged_max = 64;
 
 constexpr unsigned rounds_with_pauses = 2;
@@ -195,11 +192,7 @@ void Copier::start_copy_step(Now now) {
   } else if (!copy_->lacking.empty()) {
     copy_->offer_outdated = true;
     const FileRef& file = copy_->lacking.back();
-    const auto chunks = static_cast<std::int64_t>(file.size / store_.shape.chunk_bytes + 1);
-    const Duration pause = pause_in(copy_->round);
-    const Duration gaining =
-        file.is_late() ? pause : (file.to - file.from) / chunks / lead_over_ingest;
-    download(copy_->peer, file, std::min(pause, gaining));
+    download(copy_->peer, file, pause_to_gain(file, store_.shape, pause_in(copy_->round)));
   } else if (!copy_->plan) {
     plan_a_merge();
   } else {
@@ -235,6 +228,11 @@ void Copier::finish_download(Now now) {
   const bool complete = done.state() == Download::State::complete;
   patience_ = complete ? done.patience() : timing::retry_download_after;
   if (copy_ && done.state() == Download::State::silent) return stop_copy();
+  if (!complete && repairs() && copy_->lacking.empty() && done.take().empty()) {
+    // E7. It gives no base while it fetches its own history, and no repair waits for that.
+    missing_with_[copy_->peer] = {{beginning_of_time, end_of_time}};
+    return stop_copy();
+  }
   if (!complete) return on_file(fail({ErrorCode::not_found, {}}));
   if (!copy_) return save(damaged_.front(), done.take());
   if (!copy_->lacking.empty()) return save(copy_->lacking.back(), done.take());

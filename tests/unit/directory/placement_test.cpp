@@ -338,7 +338,7 @@ TEST(Replacement, NeedsBothOtherReplicasCaughtUp) {
   EXPECT_EQ(check_can_replace(group, status, NodeId{0}).error().code, ErrorCode::unsafe);
 }
 
-TEST(Replacement, PrefersARackOfItsOwnAndTakesOnlyRunningSpares) {
+TEST(Replacement, PrefersARackOfItsOwnAndASpareToANodeInUse) {
   CatalogRig rig(2, 3);
   const Group& group = rig.catalog.groups.at(GroupId{0});
   const auto choose = [&](const std::set<NodeId>& running) {
@@ -347,6 +347,8 @@ TEST(Replacement, PrefersARackOfItsOwnAndTakesOnlyRunningSpares) {
   EXPECT_THAT(spares_of(rig.catalog), ElementsAre(NodeId{6}, NodeId{7}, NodeId{8}));
   EXPECT_EQ(*choose({NodeId{4}, NodeId{6}, NodeId{7}, NodeId{8}}), NodeId{7});
   EXPECT_EQ(*choose({NodeId{4}, NodeId{8}}), NodeId{8});
+  EXPECT_EQ(*choose({NodeId{4}}), NodeId{4});
+  rig.catalog.hosts[NodeId{4}] = rig.catalog.hosts[NodeId{0}] = "one-machine";
   EXPECT_EQ(choose({NodeId{4}}).error().code, ErrorCode::unsafe);
 }
 

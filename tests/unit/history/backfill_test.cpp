@@ -1,4 +1,5 @@
 // E7. A newcomer takes a base first, and its files afterwards.
+#include "log/spans.h"
 #include "unit/history/traffic.h"
 
 namespace freezeframe::storage {
@@ -68,7 +69,7 @@ TEST_F(Newcomer, FetchesFromNewToOldAndFromBothPeers) {
     if (end < newcomer->base()) {
       ASSERT_TRUE(newcomer.ask(PictureQuery{end + 1ns}));
     }
-    newcomer.run(4ms);
+    newcomer.run(4ms * traffic.below(4));
     for (const auto& [to, message] : newcomer.sent) asked.insert(to);
   }
   EXPECT_EQ(asked.size(), 2);
