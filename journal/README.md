@@ -167,6 +167,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Figures of earlier releases](figures-of-earlier-releases.md) | What did earlier releases measure? | Their tables, with the scenarios that were not run again. |
 | [The last check of 0.7.0](the-last-check-of-0.7.0.md) | Did the release pass the audit? | In seven runs of eleven. |
 | [The last check of 0.8.0](the-last-check-of-0.8.0.md) | Did it pass, and what did its fixes cost? | The audit passed, and the fleet's load costs no more. |
+| [Three voters within seconds](three-voters-within-seconds.md) | How does a newcomer vote before it has the history? | It takes the base alone, and its files are simply missing until they come. |
 
 ## Bugs
 
