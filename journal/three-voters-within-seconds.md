@@ -47,4 +47,13 @@ One group and a spare on four cores of a busy machine, with data in memory and t
 
 Each ran once, at different times. The time to three voters no longer has a term for the history's length.
 
+The study's rig ran once more: three groups and three spares in three sites, with a judge of every frame and picture. Each case that needed no operator had no wrong picture, and saved every frame.
+
+| Sequence | In the study | Now |
+|---|---|---|
+| A death, and a reset 3 s later | An operator | An operator still, since the vote has not yet moved |
+| A death, and a reset or an empty disk 10 s later | Not run | No operator. The worst lag was 29 ms. |
+| Two resets, beside dead nodes of two other groups | An operator | No operator. The worst lag was 2.1 s. |
+| A node has 5% of a core, and then a peer dies | Not reported. The median lag was then 50 ms. | Reported, and replaced after 99 s. The median lag was then 2.3 ms. |
+
 **Tests.** `model/newcomer.pml`, `revival.pml` and `group.pml` with `TRUSTS=1`; the simulator's `replace_the_dead`, `outlive_two_faults` and `outlive_a_blackout`; `Newcomer.*`; `ASecondGroup.*`; `test_second_faults.py`.
