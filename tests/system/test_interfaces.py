@@ -17,7 +17,8 @@ SELECTIONS: list[dict[str, Any]] = [
 LATE: list[dict[str, Any]] = [{"with_late": True}]
 
 # Commands under "Read" that only offer other reads, or that other tests compare.
-NOT_HERE = {"serve", "publish", "export", "watch", "sensors", "extent", "digest", "verify"}
+NOT_HERE = {"serve", "publish", "export", "watch", "sensors", "extent", "digest", "verify",
+            "changes"}
 
 
 def record_a_fault(cluster: Cluster) -> tuple[str, str, str]:
