@@ -31,6 +31,7 @@ std::vector<PickedChannel> channels_tested_by(std::span<const Threshold> thresho
   std::set<std::uint32_t> channels;
   for (const Threshold& threshold : thresholds) channels.insert(threshold.channel);
   std::vector<PickedChannel> picks;
+  picks.reserve(channels.size());
   for (const std::uint32_t channel : channels) picks.push_back({channel});
   return picks;
 }

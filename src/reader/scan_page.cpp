@@ -47,6 +47,7 @@ Result<> list_runs(const StoredRuns& stored, const std::vector<bool>& left_out, 
   for (const auto& [size, layouts, has_checksums] : stored.sections) {
     if (!std::ranges::all_of(layouts, is_sound)) return malformed_runs();
     std::vector<std::uint32_t> numbers;
+    numbers.reserve(layouts.size());
     for (const Layout& layout : layouts) numbers.push_back(known.intern(layout));
     for (codec::Reader section(all.take(size)); !section.at_end();) {
       storage::SensorRun run = TRY(storage::next_sent_run(section, *page.plan, has_checksums));

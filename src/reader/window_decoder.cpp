@@ -95,6 +95,7 @@ PackedRecords::Place append(const ScanPage& page, PackedRecords::Place from, std
   const PackedRecords::Place to = extend(records, count, size);
   page.records.unpack(from, count, records, to);
   std::vector<std::uint32_t> numbers;
+  numbers.reserve(page.records.layouts.size());
   for (const Layout& layout : page.records.layouts) numbers.push_back(records.intern(layout));
   if (numbers.size() > 1 || numbers[0] != 0) {
     for (std::uint32_t& layout : std::span(records.layout).subspan(to.row))

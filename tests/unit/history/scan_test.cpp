@@ -43,13 +43,15 @@ Records with_ties_by_content(const Records& records) {
 class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dispatcher {
  protected:
   struct StoredGroup {
+    StoredGroup(std::uint64_t seed, DatasetKind kind) : traffic(seed, kind) {}
+
     Traffic traffic;
     Rig rig;
   };
 
   void SetUp() override {
     for (std::uint32_t id = 0; id < 2; ++id) {
-      groups.push_back(std::unique_ptr<StoredGroup>(new StoredGroup{{id + 1, GetParam()}, Rig()}));
+      groups.push_back(std::make_unique<StoredGroup>(id + 1, GetParam()));
       auto& [traffic, rig] = *groups.back();
       for (const FeatureLevel level : {FeatureLevel::release_0_8, FeatureLevel::release_0_9}) {
         traffic.config.level = level;
@@ -182,6 +184,11 @@ class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dis
     }
   }
 
+  // How many draws that takes depends on where the blocks end.
+  void check_scans_until(const std::function<bool()>& has_seen_enough) {
+    for (int left = 2000; left > 0 && !has_seen_enough(); --left) check_scans(1);
+  }
+
   std::vector<std::unique_ptr<StoredGroup>> groups;
   std::size_t group_count = 1;
   std::optional<NodeId> old_node;  // It knows nothing of runs.
@@ -198,6 +205,8 @@ class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dis
 
 TEST_P(ScanOfRuns, AsksEveryReplicaAtOnceAndGivesTheRange) {
   check_scans(40);
+  check_scans_until(
+      [&] { return pages_of_runs > 200 && windows_as_columns > 200 && most_waiting >= 6; });
   EXPECT_GT(pages_of_runs, 200);
   EXPECT_GT(windows_as_columns, 200);
   EXPECT_EQ(asked.size(), 3U);
@@ -220,6 +229,7 @@ TEST_P(ScanOfRuns, TakesRecordsFromAnOldReplicaBetweenRuns) {
 TEST_P(ScanOfRuns, AsksAgainForRunsThatCameSpoilt) {
   spoils = true;
   check_scans(20);
+  check_scans_until([&] { return spoilt > 50; });
   EXPECT_GT(spoilt, 50);
 }
 
@@ -231,7 +241,8 @@ TEST(RadixOrder, IsAStableSortOfAnyNumbers) {
   RadixOrder radix;
   for (int round = 0; round < 200; ++round) {
     std::vector<std::int64_t> numbers(random() % (round % 20 == 0 ? 100'000 : 300));
-    const std::uint64_t mask = (random() | random()) >> random() % 64 << random() % 40;
+    std::uint64_t mask = random() >> random() % 64;
+    mask <<= random() % 40;
     for (std::int64_t& number : numbers) number = static_cast<std::int64_t>(random() & mask);
     std::vector<std::uint32_t> expected(numbers.size());
     std::iota(expected.begin(), expected.end(), 0);
