@@ -131,20 +131,31 @@ class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dis
   // A table's way to the same rows, as far as it can be taken.
   void check_as_columns(const reads::ScanWindow& window, const Records& expected) {
     if (!decoder.list_runs(window)) return;
-    std::vector<Instant> stamps;
-    std::vector<SensorId> sensors;
+    Records rows;
     ASSERT_TRUE(decoder.decode_runs(window, [&](const reads::DecodedRun& run) -> Result<> {
-      sensors.resize(sensors.size() + run.count, run.columns.sensor);
-      stamps.resize(sensors.size());
-      run.put_stamps(&stamps[stamps.size() - run.count]);
+      std::vector<Instant> stamps(run.count);
+      std::vector<SensorTime> times(run.count);
+      std::vector<std::uint32_t> flags(run.count);
+      run.put_stamps(stamps.data());
+      run.put_times(stamps.data(), times.data());
+      run.put_flags(flags.data());
+      for (std::size_t row = 0; row < run.count; ++row) {
+        Bytes values;
+        for (std::size_t channel = 0; const Field& field : *run.layout)
+          std::copy_n(run.values[channel++] + row * field.size, field.size,
+                      std::back_inserter(values));
+        rows.push_back(
+            {{run.columns.sensor}, {stamps[row]}, times[row], flags[row], run.layout, values});
+      }
       return {};
     }));
-    ASSERT_EQ(stamps.size(), expected.size());
-    const std::span<const std::uint32_t> order = decoder.order_by(stamps);
-    for (std::size_t row = 0; row < expected.size(); ++row) {
-      ASSERT_EQ(stamps[order.empty() ? row : order[row]], expected.stamp[row]);
-      ASSERT_EQ(sensors[order.empty() ? row : order[row]], expected.sensor[row]);
-    }
+    const std::span<const std::uint32_t> order = decoder.order_by(rows.stamp);
+    if (!order.empty()) rows = in_order(rows, {order.begin(), order.end()});
+    // A table has no keys.
+    std::tie(rows.session, rows.seq, rows.logical) =
+        std::tie(expected.session, expected.seq, expected.logical);
+    ASSERT_EQ(rows.size(), expected.size());
+    ASSERT_TRUE(encoded(rows) == encoded(expected));
     ++windows_as_columns;
   }
 
