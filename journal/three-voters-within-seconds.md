@@ -13,6 +13,7 @@ The second was built. Only the places that count copies had to learn of it: R3, 
 
 - **If no peer has a name,** the usual repair merges a peer's base. That stops the compactor while it copies, which here could be hours. So it too leaves the files to follow, and fetches only the blocks that it has to cut.
 - **Two newcomers repaired from each other for ever,** in seed 12 of `--lost-site`. Each base listed a span that the third replica had since expired. So a replica that is still fetching gives no base for a merge.
+- **A block that never came was taken for an evicted one,** in seed 90 of `--tier`. Both peers had expired its span, and the merge waited for an operator to put back an object that had never been. A replica that is fetching uploads nothing, so the merge now does without such a block.
 - **A replica that already votes never takes a base so.** Its log may be one of the two copies of a batch, and the base ends that log.
 - **A move that the operator asks for still waits for the history.** Otherwise draining three nodes in turn would leave the history on machines that are about to be switched off. The model's `EVERY_MOVE_IS_HURRIED` shows that. The first idea was to wait whenever the leaver is a member, but a busy machine evicts members all the time. So the directory says which moves are urgent.
 - **The pace** was first a fixed 130 MB/s. In 3 of 60 seeds of `--lost-site` that took too long, so it now has the old copy's rule of eight times the ingest.

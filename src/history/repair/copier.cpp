@@ -354,7 +354,8 @@ void Copier::plan_a_merge() {
                  .wanted = copy_->wanted,
                  .damaged{damaged_.begin(), damaged_.end()},
                  .logged_through = std::max(store_.base->at(), store_.below_late_frontier()),
-                 .log_has_entries = !rejections_beneath_offer().empty()};
+                 .log_has_entries = !rejections_beneath_offer().empty(),
+                 .absent_never_came = backfill_.active() && damaged_in_tier_.empty()};
   std::erase_if(copy_->goal.damaged, [this](const FileRef& file) {
     return !repairs() && damaged_in_tier_.contains(file.name);
   });

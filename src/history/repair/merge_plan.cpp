@@ -129,6 +129,7 @@ class Planner {
     left = without(left, plan_.from_log);
     for (const FileRef& block : damaged_blocks_) {
       if (common(left, {span_of(block)}).empty()) continue;
+      if (goal_.absent_never_came && is_absent(tree_.folder(), block.name)) continue;
       const Result<Spans> sound = sound_spans(tree_.folder(), block);
       if (!sound) return fail(ErrorCode::unavailable, "{}", sound.error().message);
       plan_.from_damaged_blocks.emplace_back(block, common(left, *sound));

@@ -19,8 +19,9 @@ struct MergeGoal {
   Spans own;     // What is to stay of this replica's history. Above its base, the log has that.
   Spans wanted;  // Deleted here, and to be taken back from the peer, though the base does not rise.
   std::vector<FileRef> damaged;
-  Instant logged_through;        // It has every entry that was logged up to here.
-  bool log_has_entries = false;  // Rejected records, in batches that are beneath the peer's base.
+  Instant logged_through;          // It has every entry that was logged up to here.
+  bool log_has_entries = false;    // Rejected records, in batches that are beneath the peer's base.
+  bool absent_never_came = false;  // E7. So a damaged block that is absent is in no tier either.
 };
 
 // What no source has any more, in sound form.
