@@ -383,6 +383,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A substation's leap second was lost](a-substations-leap-second-was-lost.md)
 - [A successor forgot a gap across sessions (fixed in part)](a-successor-forgot-a-gap-across-sessions.md)
 - [A table in the stored order lost the sensor's own time](the-stored-order-lost-the-sensors-time.md)
+- [A table of runs swapped channels](a-table-of-runs-swapped-channels.md)
 - [A table without a channel's quality word made that channel good](a-table-without-a-quality-word-made-its-channel-good.md)
 - [A tag stopped a healthy class while another was down](a-tag-stopped-a-healthy-class.md)
 - [A tier that was down kept a full disk's log](a-down-tier-kept-a-full-disks-log.md)

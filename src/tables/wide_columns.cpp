@@ -98,6 +98,7 @@ class WideColumns final : public WideValues {
         specs_[place->second].nullable = ++shapes_in[place->second] < shapes.size();
         plan.moves.push_back({place->second, offset, field, held_as});
       }
+      std::ranges::sort(plan.moves, {}, &Move::offset);
     }
     // A channel may be named as another is with its type.
     std::set<std::string> names;
@@ -153,8 +154,8 @@ class WideColumns final : public WideValues {
 
  private:
   struct Plan {
-    std::size_t size = 0;  // Of a record's values.
-    std::vector<Move> moves;
+    std::size_t size = 0;     // Of a record's values.
+    std::vector<Move> moves;  // One for each channel, in their order.
   };
 
   static ColumnSpec spec_of(const ChannelColumns::Column& column, Field field, bool names_type) {

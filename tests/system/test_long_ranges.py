@@ -17,9 +17,9 @@ REPORTS = 150_000
 END = START + REPORTS * MS
 SPAN = START + 1234 * MS + 1, END - 4321 * MS
 CHANNELS: dict[str, dict[str, str]] = {
-    "even": {"v": "float32", "w": "float64"}, "twin": {"v": "float32", "w": "float64"},
-    "uneven": {"v": "float32", "w": "float64"}, "scaled": {"w": "int16", "on": "bool"},
-    "slow": {"v": "float32", "word": "V8"}}
+    "even": {"v": "float32", "w": "float64"}, "twin": {"w": "float32", "v": "float32"},
+    "uneven": {"v": "float32", "w": "float64"}, "scaled": {"on": "bool", "w": "int16"},
+    "slow": {"word": "V8", "v": "float32"}}
 
 masked: Any = np.ma  # NumPy 1.24 gives it no types.
 Written = dict[str, dict[str, Any]]
