@@ -9,7 +9,6 @@
 #include "base/check.h"
 #include "history/blocks/block_writer.h"
 #include "runtime/files/data_folder.h"
-#include "shared_blocks.h"
 
 namespace freezeframe::storage_bench {
 namespace {
@@ -145,7 +144,7 @@ LogOfTraffic write_log(Disk& disk, const Traffic& traffic, Duration period) {
 
 double cpu_ns() {
   timespec now{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &now);
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
   return static_cast<double>(now.tv_sec) * 1e9 + static_cast<double>(now.tv_nsec);
 }
 
@@ -183,62 +182,6 @@ DigestSum decode(const Folder& folder, std::span<const FileRef> blocks) {
   return digest;
 }
 
-// What each role costs in the other design, in turn with rewriting, so that all meet the same
-// noise.
-void time_sharing(Disk& disk, const LogOfTraffic& log) {
-  const auto records = static_cast<double>(log.digest.records);
-  Tree tree{{&disk, "."}, std::make_shared<Base>()};
-  const Folder peer{&disk, "peer"};
-  std::map<std::string_view, std::vector<double>> times;
-  const auto time = [&](std::string_view role, auto work) {
-    const double start = cpu_ns();
-    work();
-    times[role].push_back((cpu_ns() - start) / records);
-  };
-  std::vector<FileRef> files;
-  const auto empty = [&](const Folder& folder) {
-    for (const FileRef& ref : files) std::ignore = disk.remove(folder.path_of(file_name(ref.name)));
-  };
-  for (int round = 0; round < rounds; ++round) {
-    time("rewrite", [&] {
-      empty(tree.folder());
-      files = rewrite(tree, log.batches);
-    });
-    time("fetch", [&] {
-      empty(peer);
-      fetch(tree.folder(), files, peer);
-    });
-    time("scrub", [&] {
-      for (const FileRef& ref : files) CHECK(TreeFile::check(peer, ref), "a file is damaged");
-    });
-    std::uint64_t difference = 0;
-    time("fingerprint of blocks", [&] {
-      for (const FileRef& ref : std::span(files).first(files.size() - 1)) {
-        TreeFile file = TreeFile::open(peer, ref).value();
-        difference += fingerprint_of(file);
-      }
-    });
-    double hot = 0;
-    time("fingerprint of the log", [&] {
-      BatchReader reader;
-      for (const BatchRef& batch : log.batches) {
-        const auto view = reader.view(batch).value();
-        const double start = cpu_ns();
-        difference -= fingerprint_of(*view);
-        hot += cpu_ns() - start;
-      }
-    });
-    times["fingerprint of hot batches"].push_back(hot / records);
-    CHECK(difference == 0, "the blocks have other records than the log");
-  }
-  empty(tree.folder());
-  empty(peer);
-  for (auto& [role, all] : times) {
-    std::ranges::sort(all);
-    fmt::print("  {:<28} {:6.1f} ns\n", role, all[rounds / 2]);
-  }
-}
-
 void time_one(Disk& disk, const Traffic& traffic, Duration period) {
   const LogOfTraffic log = write_log(disk, traffic, period);
   const auto records = static_cast<double>(log.digest.records);
@@ -262,7 +205,6 @@ void time_one(Disk& disk, const Traffic& traffic, Duration period) {
   fmt::print("{:<16} {:6.1f} ns of CPU a record ({:.1f} to {:.1f}), {:5.2f} bytes, index {}\n",
              traffic.name, times[rounds / 2], times.front(), times.back(), bytes / records,
              file_name(files.back().name));
-  time_sharing(disk, log);
 }
 
 }  // namespace
