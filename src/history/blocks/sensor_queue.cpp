@@ -1,17 +1,43 @@
 #include "history/blocks/sensor_queue.h"
 
 #include <algorithm>
-
-#include "history/blocks/prefetch.h"
+#include <numeric>
 
 namespace freezeframe::storage {
 
 namespace {
 
-// A record that has been overtaken by more than this many waits for a sort.
-constexpr std::uint64_t overtaken_max = 32;
+// Past this many pieces, they must have as many records each, or the times are listed.
+constexpr std::size_t few_pieces = 8;
 
 std::uint64_t ticks_of(Instant instant) { return instant.time_since_epoch().count(); }
+
+// Sorts by stamp, and those with one stamp as `is_before` says. Stamps are mostly spread evenly, so
+// dealing the items into as many buckets leaves little to compare.
+template <class Item, class IsBefore>
+std::vector<Item> sorted_by_stamp(const std::vector<Item>& items, IsBefore is_before) {
+  const auto [least, greatest] = std::ranges::minmax(items, {}, &Item::stamp);
+  const auto distance = [from = ticks_of(least.stamp)](const Item& item) {
+    return static_cast<double>(ticks_of(item.stamp) - from);
+  };
+  const double scale = static_cast<double>(items.size()) / (distance(greatest) + 1);
+  const auto bucket_of = [&](const Item& item) {
+    return static_cast<std::uint32_t>(distance(item) * scale);
+  };
+  std::vector<std::uint32_t> ends(items.size() + 1);
+  for (const Item& item : items) ++ends[bucket_of(item)];
+  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
+  std::vector<Item> sorted(items.size());
+  for (const Item& item : items) sorted[ends[bucket_of(item)]++] = item;
+  const auto by_stamp = [&](const Item& one, const Item& other) {
+    return one.stamp != other.stamp ? one.stamp < other.stamp : is_before(one, other);
+  };
+  for (std::uint32_t first = 0; const std::uint32_t end : ends) {
+    if (end - first > 1) std::sort(sorted.begin() + first, sorted.begin() + end, by_stamp);
+    first = end;
+  }
+  return sorted;
+}
 
 }  // namespace
 
@@ -33,11 +59,15 @@ void SensorQueue::count_last_piece() {
   if (!pieces_.empty()) pieces_.back().count = added_.records - pieces_.back().start.records;
 }
 
-// Only where stamps rise, so that whatever goes on from it is in order.
 void SensorQueue::foresee_sequel() {
   sequel_.constants.layout = no_layout;
-  if (pieces_.empty() || !listed_.empty()) return;
+  if (pieces_.empty()) return;
   const auto& [stamps, leads, seqs, constants, count, values_size, start] = pieces_.back();
+  if (!listed_.empty()) {
+    sequel_ = {.stamps = {ticks_of(listed_.back().stamp)}, .constants = constants};
+    return;
+  }
+  // Only where stamps rise, so that whatever goes on from it is in order.
   if (count == 1 || stamps.step == 0 || stamps.step > Line::step_max) return;
   sequel_ = {{stamps[count], stamps.step},
              {stamps[count] + leads[count], stamps.step + leads.step},
@@ -45,29 +75,36 @@ void SensorQueue::foresee_sequel() {
              constants};
 }
 
+bool SensorQueue::suits_pieces(const Streak& streak, const Piece& piece) const {
+  if (!listed_.empty() || streak.stamps.wobble != nullptr || streak.times.wobble != nullptr ||
+      streak.seqs.wobble != nullptr) {
+    return false;
+  }
+  if (pieces_.empty()) return true;
+  const Piece& last = pieces_.back();
+  return piece.rank(0) >= last.rank(last.count - 1) &&
+         pieces_.size() <= std::max<std::size_t>(few_pieces, added_.records / few_pieces);
+}
+
 void SensorQueue::add(const Streak& streak, std::uint32_t layout, double growth) {
   count_last_piece();
-  // A record that is out of order moves by way of the room after the last.
-  make_room(added_.bytes + (streak.count + 1) * streak.values_size, growth);
-  const auto& [stamp, stamp_step, stamp_wobble] = streak.stamps;
-  const auto& [time, time_step, time_wobble] = streak.times;
-  const auto& [seq, seq_step, seq_wobble] = streak.seqs;
-  const Piece piece{{stamp, stamp_step},
-                    {time - stamp, time_step - stamp_step},
-                    {seq, seq_step},
+  const std::size_t size = streak.count * streak.values_size;
+  make_room(added_.bytes + size, growth);
+  copy_values(values_.get() + added_.bytes, streak.values, size);
+  const Line& stamps = streak.stamps;
+  const Piece piece{{stamps.first, stamps.step},
+                    {streak.times.first - stamps.first, streak.times.step - stamps.step},
+                    {streak.seqs.first, streak.seqs.step},
                     {streak.session, streak.logical, streak.flags, layout},
                     streak.count,
                     streak.values_size,
                     added_};
-  Piece* const last = pieces_.empty() ? nullptr : &pieces_.back();
-  if (stamp_wobble != nullptr || time_wobble != nullptr || seq_wobble != nullptr ||
-      !listed_.empty() || (last != nullptr && piece.rank(0) < last->rank(last->count - 1))) {
-    add_listed(streak, layout);
-  } else {
-    copy_values(values_.get() + added_.bytes, streak.values, streak.count * streak.values_size);
-    added_ = piece.before(piece.count);
-    if (last == nullptr || !last->extend(piece)) pieces_.push_back(piece);
+  if (!suits_pieces(streak, piece)) {
+    add_listed(streak, piece);
+  } else if (pieces_.empty() || !pieces_.back().extend(piece)) {
+    pieces_.push_back(piece);
   }
+  added_ = piece.before(piece.count);
   foresee_sequel();
 }
 
@@ -75,58 +112,24 @@ void SensorQueue::add(const Record& record, std::uint32_t layout) {
   add(Streak::of(record), layout);
 }
 
-void SensorQueue::add_listed(const Streak& streak, std::uint32_t layout) {
+void SensorQueue::add_listed(const Streak& streak, const Piece& piece) {
   if (const std::size_t needed = added_.records + streak.count; needed > listed_.capacity()) {
     // As many as the values have room for.
     const std::size_t fit = streak.values_size == 0 ? 2 * needed : room_ / streak.values_size;
     listed_.reserve(std::clamp(fit, needed + needed / 4, 16 * needed));
   }
   if (listed_.empty()) {
-    for (const Piece& piece : pieces_) {
-      for (std::uint64_t row = 0; row < piece.count; ++row) listed_.push_back(piece.times(row));
+    for (const Piece& each : pieces_) {
+      for (std::uint64_t row = 0; row < each.count; ++row) listed_.push_back(each.times(row));
     }
   }
-  const Constants constants{streak.session, streak.logical, streak.flags, layout};
-  if (pieces_.empty() || pieces_.back().constants != constants)
-    pieces_.push_back({.constants = constants, .values_size = streak.values_size, .start = added_});
-  Piece& piece = pieces_.back();
-  // Its stamps rise, so once one is past all the others, so are the rest.
-  for (std::uint32_t row = 0; row < streak.count;) {
-    const bool is_behind = !listed_.empty() && streak.stamp(row) <= listed_.back().stamp;
-    const std::uint32_t end = is_behind ? row + 1 : streak.count;
-    copy_values(values_.get() + added_.bytes, streak.values + row * streak.values_size,
-                (end - row) * streak.values_size);
-    added_ = piece.before(piece.count += end - row);
-    for (; row < end; ++row) {
-      const std::uint64_t stamp = streak.stamps[row];
-      listed_.emplace_back(Instant(Duration(stamp)), streak.times[row] - stamp, streak.seqs[row]);
-    }
-    if (is_behind) move_last_into_place();
-  }
-  // For the next batch.
-  const std::size_t size = streak.count * streak.values_size;
-  prefetch_bytes(values_.get() + added_.bytes, size + chunk_bytes);
-  prefetch_bytes(listed_.data() + listed_.size(), streak.count * sizeof(Times) + chunk_bytes);
-}
-
-void SensorQueue::move_last_into_place() {
-  const Piece& piece = pieces_.back();
-  const Times times = listed_.back();
-  const std::uint64_t passed_max = std::min(piece.count - 1, overtaken_max);
-  std::uint64_t passed = 0;
-  auto place = listed_.end() - 1;
-  for (; passed < passed_max && place[-1].stamp > times.stamp; ++passed, --place)
-    *place = place[-1];
-  *place = times;
-  if (passed > 0) {
-    const std::size_t size = piece.values_size;
-    std::uint8_t* const end = values_.get() + added_.bytes;
-    std::copy_backward(end - (passed + 1) * size, end, end + size);
-    copy_values(end - (passed + 1) * size, end, size);
-  }
-  if (place == listed_.begin()) return;
-  const Piece& before = passed + 1 < piece.count ? piece : pieces_[pieces_.size() - 2];
-  sorted_ &= place[-1].rank(before.constants) <= times.rank(piece.constants);
+  list_times(streak);
+  if (pieces_.empty()) return pieces_.push_back(piece);
+  Piece& last = pieces_.back();
+  sorted_ &= listed_[added_.records - 1].rank(last.constants) <=
+             listed_[added_.records].rank(piece.constants);
+  if (last.constants != piece.constants) return pieces_.push_back(piece);
+  last.count += piece.count;
 }
 
 void SensorQueue::make_room(std::size_t size, double growth) {
@@ -140,35 +143,39 @@ void SensorQueue::make_room(std::size_t size, double growth) {
 
 void SensorQueue::sort() {
   count_last_piece();
-  if (sorted_) return;
+  if (std::exchange(sorted_, true)) return;
   struct Single {
-    Times times;
-    Constants constants;
-    std::uint64_t values_at = 0;
-    std::uint64_t values_size = 0;
+    Instant stamp;
+    std::uint32_t record = 0;
+    std::uint32_t piece = 0;
   };
-  std::vector<Single> singles;
-  singles.reserve(added_.records);
-  for (const Piece& piece : pieces_) {
-    for (std::uint64_t row = 0; row < piece.count; ++row) {
-      singles.push_back(
-          {times_in(piece, row), piece.constants, piece.before(row).bytes, piece.values_size});
-    }
-  }
-  std::ranges::stable_sort(singles, {},
-                           [](const Single& each) { return each.times.rank(each.constants); });
+  const std::vector<Piece> pieces = std::exchange(pieces_, {});
+  const std::vector<Times> listed = listed_;
   const Bytes unsorted(values().begin(), values().end());
-  pieces_.clear();
-  listed_.clear();
-  added_ = {};
-  for (const auto& [times, constants, values_at, values_size] : singles) {
-    if (pieces_.empty() || pieces_.back().constants != constants)
-      pieces_.push_back({.constants = constants, .values_size = values_size, .start = added_});
-    listed_.push_back(times);
-    copy_values(values_.get() + added_.bytes, unsorted.data() + values_at, values_size);
-    added_ = pieces_.back().before(++pieces_.back().count);
+  std::vector<Single> singles(listed.size());
+  for (std::uint32_t record = 0, piece = 0; record < listed.size(); ++record) {
+    if (record == pieces[piece].end()) ++piece;
+    singles[record] = {listed[record].stamp, record, piece};
   }
-  sorted_ = true;
+  const auto rank = [&](const Single& each) {
+    return std::pair(listed[each.record].rank(pieces[each.piece].constants), each.record);
+  };
+  singles = sorted_by_stamp(
+      singles, [&](const Single& one, const Single& other) { return rank(one) < rank(other); });
+  Amount done;
+  for (const Single& single : singles) {
+    const Piece& from = pieces[single.piece];
+    if (pieces_.empty() || pieces_.back().constants != from.constants)
+      pieces_.push_back(
+          {.constants = from.constants, .values_size = from.values_size, .start = done});
+    ++pieces_.back().count;
+    listed_[done.records] = listed[single.record];
+    copy_values(values_.get() + done.bytes,
+                unsorted.data() + from.before(single.record - from.start.records).bytes,
+                from.values_size);
+    done = done + Amount{1, from.values_size};
+  }
+  foresee_sequel();
 }
 
 // The last piece, if the record is the next to be added.

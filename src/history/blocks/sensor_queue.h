@@ -1,9 +1,10 @@
 // All of one sensor's records on their way into a block: their values end to end, and all else as a
 // few straight pieces. A steady sensor has one piece, however many batches its records came in.
-// Once stamps wobble or come out of order, there would be a piece for each record, so they are
+// Once stamps wobble, jitter or come out of order, the pieces would be too many, so the times are
 // listed.
 #pragma once
 
+#include "history/blocks/prefetch.h"
 #include "history/blocks/run.h"
 #include "wire/streak.h"
 
@@ -38,14 +39,15 @@ class SensorQueue {
   void add(const Streak& streak, std::uint32_t layout, double growth = 2);
   void add(const Record& record, std::uint32_t layout);
 
-  // The same, at a fraction of the cost, if the streak goes straight on from the last and fits.
+  // The same, at a fraction of the cost, if the streak needs no new piece and no more room.
   // Otherwise it returns false. It may read 63 bytes past the streak's values.
   bool extend(const Streak& streak, std::uint32_t layout);
 
   // Starts to bring what that needs into the cache.
-  void prefetch_self() const {
+  [[gnu::always_inline]] void prefetch_self() const {
     __builtin_prefetch(&sequel_);
     __builtin_prefetch(&sensor_);
+    __builtin_prefetch(&listed_);
   }
 
   // Numbers the records from zero, in order of rank. Those of equal rank keep their order. All that
@@ -119,7 +121,7 @@ class SensorQueue {
   };
   // How the last piece would go on. With this, `extend` touches no other memory but the values.
   struct Sequel {
-    Ramp stamps;
+    Ramp stamps;  // If times are listed, `first` is the last stamp, and the ramps mean no more.
     Ramp times;
     Ramp seqs;
     Constants constants{.layout = no_layout};
@@ -128,8 +130,10 @@ class SensorQueue {
   ByteSpan values() const { return {values_.get(), added_.bytes}; }
   void count_last_piece();
   void foresee_sequel();
-  void add_listed(const Streak& streak, std::uint32_t layout);
-  void move_last_into_place();
+  bool goes_straight_on(const Streak& streak) const;
+  bool suits_pieces(const Streak& streak, const Piece& piece) const;
+  void add_listed(const Streak& streak, const Piece& piece);
+  void list_times(const Streak& streak);
   Times times_in(const Piece& piece, std::uint64_t row) const {
     return listed_.empty() ? piece.times(row) : listed_[piece.start.records + row];
   }
@@ -144,11 +148,11 @@ class SensorQueue {
   std::size_t room_ = 0;
   SensorId sensor_;
   bool sorted_ = true;
-  std::vector<Piece> pieces_;  // `extend` leaves the count of the last one behind.
   std::vector<Times> listed_;  // Of all the pieces' records, or of none.
+  std::vector<Piece> pieces_;  // `extend` leaves the count of the last one behind.
 };
 
-[[gnu::always_inline]] inline bool SensorQueue::extend(const Streak& streak, std::uint32_t layout) {
+[[gnu::always_inline]] inline bool SensorQueue::goes_straight_on(const Streak& streak) const {
   // These gather the bits that differ, so that there is one branch. A single record has any step.
   std::uint64_t differs = 0;
   std::uint64_t bends = 0;
@@ -159,15 +163,36 @@ class SensorQueue {
   compare(sequel_.stamps, streak.stamps);
   compare(sequel_.times, streak.times);
   compare(sequel_.seqs, streak.seqs);
-  const Constants& own = sequel_.constants;
-  differs |= (own.session ^ streak.session) | (own.logical ^ streak.logical) |
-             (own.flags ^ streak.flags) | (own.layout ^ layout) |
-             bends * (streak.count > 1 ? 1 : 0);
-  const std::size_t size = streak.count * streak.values_size;
-  if (differs != 0 || added_.bytes + size > room_) return false;
+  return (differs | bends * (streak.count > 1 ? 1 : 0)) == 0;
+}
 
-  for (Ramp* const ramp : {&sequel_.stamps, &sequel_.times, &sequel_.seqs})
-    ramp->first = (*ramp)[streak.count];
+[[gnu::always_inline]] inline void SensorQueue::list_times(const Streak& streak) {
+  for (std::size_t row = 0; row < streak.count; ++row) {
+    const std::uint64_t stamp = streak.stamps[row];
+    listed_.emplace_back(Instant(Duration(stamp)), streak.times[row] - stamp, streak.seqs[row]);
+  }
+}
+
+[[gnu::always_inline]] inline bool SensorQueue::extend(const Streak& streak, std::uint32_t layout) {
+  const Constants& own = sequel_.constants;
+  const std::size_t size = streak.count * streak.values_size;
+  if (((own.session ^ streak.session) | (own.logical ^ streak.logical) |
+       (own.flags ^ streak.flags) | (own.layout ^ layout)) != 0 ||
+      added_.bytes + size > room_) {
+    return false;
+  }
+  if (listed_.empty()) {
+    if (!goes_straight_on(streak)) return false;
+    for (Ramp* const ramp : {&sequel_.stamps, &sequel_.times, &sequel_.seqs})
+      ramp->first = (*ramp)[streak.count];
+  } else {
+    const Instant last{Duration(sequel_.stamps.first)};
+    if (streak.stamp(0) == last || listed_.size() + streak.count > listed_.capacity()) return false;
+    sorted_ &= streak.stamp(0) > last;
+    list_times(streak);
+    sequel_.stamps.first = streak.stamps[streak.count - 1];
+    prefetch_bytes(listed_.data() + listed_.size(), streak.count * sizeof(Times) + chunk_bytes);
+  }
   std::uint8_t* const to = values_.get() + added_.bytes;
   added_ = added_ + Amount{streak.count, size};
   for (std::size_t at = 0; at < size; at += chunk_bytes) {

@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "base/check.h"
+#include "base/give_way.h"
 #include "base/vectorised.h"
 
 namespace freezeframe::storage {
@@ -115,6 +116,7 @@ void Slicer::put_in_order() {
   CHECK(slice_ends_.empty(), "a block has all its records before it has a slice");
   taken_.clear();
   for (SensorQueue& queue : queues_) {
+    give_way();
     queue.sort();
     taken_.push_back(queue.mark_at(taken_.size() < carried_ ? 1 : 0));
   }
@@ -164,6 +166,7 @@ void Slicer::shorten(Cut& cut, Amount limit) {
     doubts.push_back({number, std::exchange(cut.ends[number], taken_[number])});
   Amount high = std::exchange(cut.amount, {});
   for (int step = 0;; ++step) {
+    give_way();
     std::erase_if(doubts, [&](const Doubt& doubt) {
       return doubt.high.before.records == cut.ends[doubt.number].before.records;
     });
