@@ -309,9 +309,12 @@ void Core::take(std::span<const Offer> offers) {
   const std::span places = std::span(room).first(offers.size());
   const std::span<const Place> known = places_;
   std::uint32_t flags = 0;
+  for (const Offer& offer : offers) {
+    __builtin_prefetch(known.data() + std::min<std::size_t>(raw(offer.key.sensor), known.size()));
+    flags |= offer.flags;
+  }
   for (const Offer* offer = offers.data(); const Place*& place : places) {
     const std::size_t id = raw(offer->key.sensor);
-    flags |= offer->flags;
     place = id < known.size() && is_in_span(offer->time) ? &known[id] : &nowhere;
     if (place->writer != nullptr) place->writer->sensors().prefetch_hot(place->index);
     ++offer;
@@ -323,6 +326,10 @@ void Core::take(std::span<const Offer> offers) {
   if (std::exchange(context_.fetches, 0) > offers.size() / 16) {
     for (const Offer* offer = offers.data(); const Place* place : places) {
       if (place->writer != nullptr) place->live().prefetch(place->index, offer->time);
+      ++offer;
+    }
+    for (const Offer* offer = offers.data(); const Place* place : places) {
+      if (place->writer != nullptr) place->live().prefetch_further(place->index, offer->key);
       ++offer;
     }
   }

@@ -77,6 +77,7 @@ void GroupWriter::take_unusual(std::uint32_t index, const Offer& given) {
   Offer offer = given;
   if (!group_.sensors.check_size(index, offer)) return;
   const Instant base = door_.observe_unusual(index, offer);
+  if (flowing_ && live_.save_if_plain_untimed(index, offer)) return cut_if_full();
   take_with_care(index, offer, offer.flags, base);
 }
 

@@ -49,6 +49,11 @@ class GroupWriter final : public Writer {
     group_.waiting.prefetch(index);
   }
 
+  // And then what those lead to.
+  [[gnu::always_inline]] void prefetch_further(std::uint32_t index, const Key& key) const {
+    group_.waiting.prefetch_behind(index, key);
+  }
+
   // The hot path. `time` must be within the span of instants.
   [[gnu::always_inline]] void take(std::uint32_t index, const Offer& offer) {
     touched_ = true;

@@ -26,8 +26,8 @@ struct alignas(32) Hot {
   std::uint32_t layout : 30 = 0;
   std::uint32_t reports : 1 = 0;  // It is rising.
   std::uint32_t apart : 1 = 0;    // It has had an untimed record, or is moving: see `Backlog`.
-  [[no_unique_address]] RunEnd run;
   std::uint32_t values_size = 0;
+  RunEnd run;
 };
 
 static_assert(sizeof(Hot) == 96);
@@ -150,7 +150,7 @@ class Sensors {
   // Fetch what a record will need: first its `Hot`, and once that has come, its clock.
   [[gnu::always_inline]] void prefetch_hot(std::uint32_t index) const {
     __builtin_prefetch(&hot_[index], 1);
-    __builtin_prefetch(&hot_[index].values_size, 1);
+    __builtin_prefetch(&hot_[index].run.count, 1);
     __builtin_prefetch(reported_.data() + index, 1);
   }
   [[gnu::always_inline]] void prefetch_clock(std::uint32_t index, SensorTime time) const {

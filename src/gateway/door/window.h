@@ -20,11 +20,12 @@ class Window {
     session_ = tip->key.session;
     seq_ = tip->key.seq;
     through_ = tip->stamp.value_or(Stamp{}).instant;
+    logical_ = tip->stamp.value_or(Stamp{}).logical;
   }
 
   void close(Stamper& stamper) {
     const Mode was = std::exchange(mode_, Mode::closed);
-    if (was >= Mode::saving) stamper.save_through({{}, session_, seq_}, through_);
+    if (was >= Mode::saving) stamper.save_through({{}, session_, seq_}, {through_, logical_});
     if (was == Mode::rejecting) stamper.pass_through({{}, session_, seq_});
   }
 
@@ -33,7 +34,19 @@ class Window {
     if (mode_ != Mode::saving || !is_next(key) || base <= through_) return false;
     seq_ = key.seq;
     through_ = base;
+    logical_ = 0;
     return true;
+  }
+
+  // The same for an automatic key with no time, which may share its instant with the one before.
+  std::optional<Stamp> save_untimed(const Key& key, Instant base) {
+    if (mode_ != Mode::saving || !is_automatic() || !is_next(key) || base < through_ ||
+        logical_ == UINT32_MAX) {
+      return std::nullopt;
+    }
+    seq_ = key.seq;
+    logical_ = std::exchange(through_, base) == base ? logical_ + 1 : 0;
+    return Stamp{base, logical_};
   }
 
   // The same for so many records that follow one by one, whose base times rise to `last`.
@@ -76,6 +89,7 @@ class Window {
 
   std::uint64_t seq_ = 0;
   Instant through_;
+  std::uint32_t logical_ = 0;
   std::uint32_t session_ = 0;
   Mode mode_ = Mode::closed;
 };

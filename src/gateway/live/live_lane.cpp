@@ -8,18 +8,27 @@ namespace {
 using CauseState = Causes::Outcome::State;
 using Search = Held::Search;
 
-constexpr std::uint32_t not_plain = flag::untimed | flag::leap_second | flag::lifted | own_flags;
-
 // For fewer records, it does not pay to open their sensor's window.
 constexpr std::size_t plain_line_min = 3;
 
-bool is_plain(const Held& held) {
-  return (held.flags & not_plain) == 0 && held.causes.empty() && held.search == Search::none;
-}
+// A line's records have left the cache, so they are fetched this many before their turn.
+constexpr std::size_t held_ahead = 6;
 
 }  // namespace
 
 // ---- Ways in ----
+
+bool LiveLane::save_if_plain_untimed(std::uint32_t index, Offer& offer) {
+  if ((offer.flags & not_plain) != flag::untimed || !offer.causes.empty()) return false;
+  Hot& hot = group_.sensors.hot(index);
+  const std::optional<Stamp> stamp =
+      hot.window.save_untimed(offer.key, std::max(context_.clock, group_.drafts.seal() + 1ns));
+  if (!stamp) return false;
+  offer.time = SensorTime{context_.clock.time_since_epoch()};
+  const std::uint32_t lifted = stamp->logical > 0 ? flag::lifted : 0;
+  group_.drafts.open().save(offer, offer.flags | lifted, *stamp, hot.layout, hot.latest, hot.run);
+  return true;
+}
 
 std::vector<std::uint32_t> LiveLane::save_plain_runs(const RunTable& records,
                                                      const Arrival& arrival) {
@@ -79,9 +88,10 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, std::uint32_t fl
   }
   window.set_paused(!line->empty());
   if (line->wait != Wait::nothing) return true;
-  if (!line->empty() && window.skips_to(line->first_key()) && is_plain(line->front()) &&
-      !context_.input_ended) {
-    set_wait(*line, Wait::gap);
+  const std::optional<Uptime> came = line->empty() ? std::nullopt : line->plain_first_came();
+  if (came && window.skips_to(line->first_key()) && !context_.input_ended) {
+    line->wait = Wait::gap;
+    line->gap_until = gap_end(index, end_of_time, *came);
   } else if (!line->empty()) {
     release(*line);
   }
@@ -107,7 +117,7 @@ void LiveLane::admit(std::uint32_t index, const Offer& offer, Instant base,
     fit_window(*line);
   } else if (line != nullptr) {
     release(*line);
-  } else if (!is_automatic(offer.key) || !is_untimed(offer.flags)) {
+  } else {
     open_window(index);
   }
 }
@@ -150,7 +160,7 @@ void LiveLane::release(Waiting::Line& line) {
       if (wait != Wait::nothing) break;
     }
     group_.waiting.pop_front(line);
-    if (line.size() >= plain_line_min && is_plain(line.front())) open_window(index);
+    if (line.size() >= plain_line_min && line.front().is_plain()) open_window(index);
   }
   fit_window(line);
 }
@@ -161,10 +171,13 @@ void LiveLane::save_plain_front(Waiting::Line& line) {
   Window& window = sensors.hot(line.index).window;
   if (!window.is_saving()) return;
   window.set_paused(false);
+  if (line.empty() || !window.is_next(line.first_key())) return;
+  line.prefetch(0, held_ahead);
   Draft& draft = group_.drafts.open();
-  for (;
-       !line.empty() && window.is_next(line.first_key()) && is_plain(line.front()) && !draft.full();
+  for (; !line.empty() && window.is_next(line.first_key()) && line.front().is_plain() &&
+         !draft.full();
        group_.waiting.pop_front(line)) {
+    line.prefetch(held_ahead, 1);
     const Held& held = line.front();
     Offer offer = held.offer();
     const Instant base = sensors.base_again(line.index, offer, held.base);
@@ -195,7 +208,7 @@ void LiveLane::fit_window(const Waiting::Line& line) {
 void LiveLane::set_wait(Waiting::Line& line, Wait wait) const {
   line.wait = wait;
   if (wait == Wait::gap)
-    line.gap_until = gap_end(line.index, line.front().base, line.front().arrival);
+    line.gap_until = gap_end(line.index, line.front().base, line.front().arrival.latest);
 }
 
 // ---- Verdicts ----
@@ -213,7 +226,8 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
     reject(index, offer, base, Verdict::conflict);
   } else {
     const Causes::Outcome causes = outcome_of(offer, arrival, true);
-    if (follows_gap(index, offer.key) && gap_end(index, base, arrival) > group_.backlog.drained()) {
+    if (follows_gap(index, offer.key) &&
+        gap_end(index, base, arrival.latest) > group_.backlog.drained()) {
       return Wait::gap;
     }
     if (causes.state == CauseState::waiting) return Wait::cause;
@@ -237,9 +251,9 @@ bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
 
 // A script may set a long `lateness` and wait for each answer, so its gaps get only its grace.
 // If its time is wild, those behind it show how old the gap is.
-Instant LiveLane::gap_end(std::uint32_t index, Instant base, const Arrival& arrival) const {
+Instant LiveLane::gap_end(std::uint32_t index, Instant base, Uptime came) const {
   base = std::min(base, Waiting::hold_of(group_.waiting.line_of(index)));
-  const Instant arrived = context_.clock_at(arrival.latest);
+  const Instant arrived = context_.clock_at(came);
   const Instant late_at = std::min(base, arrived) + group_.stream.lateness();
   return context_.policy.has_callers ? std::min(late_at, arrived + context_.grace()) : late_at;
 }

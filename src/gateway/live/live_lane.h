@@ -34,8 +34,11 @@ class LiveLane {
     return fits;
   }
 
-  // The same for all such among kept records, a run at a time. The open draft must have room for
-  // the whole table. Gives the other rows, none of which a record of its own sensor has passed.
+  // The same for a record with an automatic key and no time, which it is given.
+  bool save_if_plain_untimed(std::uint32_t index, Offer& offer);
+
+  // The same for all usual ones among kept records, a run at a time. The open draft must have room
+  // for the whole table. Gives the other rows, none of which a record of its own sensor has passed.
   std::vector<std::uint32_t> save_plain_runs(const RunTable& records, const Arrival& arrival);
 
   // The same for a record that would be usual, had it not overtaken others or been overtaken.
@@ -69,7 +72,7 @@ class LiveLane {
   Wait judge(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival,
              Held::Search search);
   bool follows_gap(std::uint32_t index, const Key& key) const;
-  Instant gap_end(std::uint32_t index, Instant base, const Arrival& arrival) const;
+  Instant gap_end(std::uint32_t index, Instant base, Uptime came) const;
   Causes::Outcome outcome_of(const Offer& offer, const Arrival& arrival, bool first_in_line);
   void stamp(std::uint32_t index, Offer offer, Instant base, Stamp least);
   void reject(std::uint32_t index, const Offer& offer, Instant base, Verdict verdict);

@@ -158,12 +158,12 @@ std::optional<Stamper::Tip> Stamper::tip() const {
   return Tip{*greatest, saved ? std::optional(stamp_) : std::nullopt};
 }
 
-void Stamper::save_through(const Key& key, Instant stamp) {
+void Stamper::save_through(const Key& key, Stamp stamp) {
   if (key.seq == seq_) return;
   seen_.cover(key);
   seq_ = key.seq;
-  stamp_ = {stamp};
-  base_ = stamp;
+  stamp_ = stamp;
+  base_ = stamp.instant;
 }
 
 void Stamper::pass_through(const Key& key) { seen_.cover(key); }

@@ -54,8 +54,8 @@ class Stamper {
 
   std::optional<Tip> tip() const;
 
-  // Every key after the tip, up to this one, was saved unlifted; or every one was rejected.
-  void save_through(const Key& key, Instant stamp);
+  // Every key after the tip, up to this one, was saved at its base time; or every one was rejected.
+  void save_through(const Key& key, Stamp stamp);
   void pass_through(const Key& key);
 
   // Takes in what earlier writers left. Give the saved records by rank, and then the tail.

@@ -22,6 +22,7 @@ constexpr std::size_t left_few = 4;
 // So many records' memory is kept for the next, unless they were large.
 constexpr std::size_t spares_max = 2048;
 constexpr std::size_t spare_bytes_max = 1024;
+constexpr std::ptrdiff_t spares_ahead = 6;  // Each is fetched this long before it is needed.
 
 }  // namespace
 
@@ -100,6 +101,7 @@ inline std::unique_ptr<Held> Waiting::new_held() {
   if (spare_.empty()) return std::make_unique<Held>();
   std::unique_ptr<Held> held = std::move(spare_.back());
   spare_.pop_back();
+  if (std::ssize(spare_) > spares_ahead) prefetch(spare_.end()[-spares_ahead].get());
   return held;
 }
 
@@ -139,7 +141,8 @@ Waiting::Line& Waiting::insert(std::uint32_t index, std::unique_ptr<Held> held) 
   bytes_ += held->bytes();
   line.hold_ = std::min(line.hold_, hold);
   if (is_first) line.wait = Wait::nothing;
-  const Entry entry{key, hold, oldest, held.release()};
+  const Entry entry{key, hold, oldest, held->is_plain() ? held->arrival.latest : never,
+                    held.release()};
   if (is_first && place > 0) {
     all[--line.first_] = entry;
   } else {
@@ -212,9 +215,9 @@ Instant Waiting::seal_limit_of(const Line* line) const {
 SealHold Waiting::hold() const {
   SealHold least{.at = end_of_time};
   for (const Line& line : lines()) {
-    // This runs in every turn, so most lines are passed by without their sensor's whole state.
-    const bool ready = sensors_.hot(line.index).window.is_saving();
-    if (ready && line.hold_ - correction_error >= least.at) continue;
+    // This runs in every turn, so most lines are passed by without their sensor's state. Only one
+    // that is held can have a gap.
+    if (line.wait == Wait::gap && line.hold_ - correction_error >= least.at) continue;
     const SensorState& sensor = sensors_[line.index];
     const Instant limit = sensor.rival ? end_of_time : seal_limit_of(&line);
     if (limit < least.at) least = {reason_for(line.wait), limit, never, sensor.id};

@@ -26,8 +26,9 @@ class Waiting {
   // A record stays where it was first put. Only these move, when one overtakes others.
   struct Entry {
     Key key;
-    Instant hold;   // The seal must stay below this, for it and those behind it.
-    Uptime oldest;  // The earliest arrival among those.
+    Instant hold;       // The seal must stay below this, for it and those behind it.
+    Uptime oldest;      // The earliest arrival among those.
+    Uptime plain_came;  // Its arrival, if it has a time and no cause. Otherwise `never`.
     Held* held = nullptr;
 
     Held& record() const { return *held; }
@@ -49,6 +50,18 @@ class Waiting {
     Held& front() const { return *entries_[first_].held; }
     const Key& first_key() const { return entries_[first_].key; }
     bool has(const Key& key) const;
+
+    // When the first came, if it can wait only for its turn. This spares a miss of the cache.
+    std::optional<Uptime> plain_first_came() const {
+      const Uptime came = entries_[first_].plain_came;
+      return came != never ? std::optional(came) : std::nullopt;
+    }
+
+    // Fetches so many records from the nth on, as far as there are any.
+    [[gnu::always_inline]] void prefetch(std::size_t nth, std::size_t count) const {
+      for (; count > 0 && nth < size(); --count, ++nth)
+        Waiting::prefetch(entries_[first_ + nth].held);
+    }
 
     // Without the first ones, which are known to be in the spool.
     HeldRange perhaps_unspooled();
@@ -108,6 +121,13 @@ class Waiting {
     __builtin_prefetch(line.entries_.data() + line.entries_.size(), 1);
   }
 
+  // Once those have come: fetches the first records, if this key comes before them.
+  [[gnu::always_inline]] void prefetch_behind(std::uint32_t index, const Key& key) const {
+    if (count_ < lines_few || index >= places_.size() || places_[index] == 0) return;
+    const Line& line = lines_[places_[index] - 1];
+    if (!line.empty() && line.first_key().seq == key.seq + 1) line.prefetch(0, 2);
+  }
+
   // Until `tidy`, some may be empty.
   std::span<Line> lines() { return std::span(lines_).first(count_); }
   std::span<const Line> lines() const { return std::span(lines_).first(count_); }
@@ -144,6 +164,11 @@ class Waiting {
 
  private:
   static constexpr std::size_t lines_few = 16;
+
+  [[gnu::always_inline]] static void prefetch(const Held* held) {
+    for (const std::size_t at : {0, 64, 128, 168})
+      __builtin_prefetch(reinterpret_cast<const char*>(held) + at, 1);
+  }
 
   Instant own_hold(const Held& held) const;
   Line& line_for(std::uint32_t index);

@@ -12,6 +12,9 @@ namespace freezeframe::gateway {
 constexpr bool is_untimed(std::uint32_t flags) { return (flags & flag::untimed) != 0; }
 constexpr Instant instant_of(SensorTime time) { return Instant{time.time_since_epoch()}; }
 
+// A record with one of these is never saved by its sensor's window alone.
+constexpr std::uint32_t not_plain = flag::untimed | flag::leap_second | flag::lifted | own_flags;
+
 enum class Origin : std::uint8_t {
   own,
   unacked,    // Its own too, of a batch that was given up. A verdict that it has is no repeat.
@@ -87,6 +90,11 @@ struct Held {
     if (values.size() != offer.values.size())
       values.resize(offer.values.size(), boost::container::default_init);
     copy_values(values.data(), offer.values.data(), offer.values.size());
+  }
+
+  // Whether it can wait only for its turn.
+  bool is_plain() const {
+    return (flags & not_plain) == 0 && causes.empty() && search == Search::none;
   }
 
   Offer offer() const {

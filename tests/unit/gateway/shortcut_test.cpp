@@ -76,6 +76,31 @@ TEST(Window, GivesTheVerdictsAndStampsOfItsStamper) {
   EXPECT_GT(rejected, 1'000U);
 }
 
+TEST(Window, StampsRecordsWithNoTimeAsItsStamperDoes) {
+  std::mt19937_64 random(1);
+  Stamper alone;
+  Stamper behind;
+  Window window;
+  Instant clock{1'000'000s};
+  std::size_t saved = 0;
+  for (std::uint64_t nth = 1; nth < 5000; ++nth) {
+    clock += 1ms * (random() % 3 == 0 ? static_cast<int>(random() % 8) - 1 : 0);
+    const bool timed = random() % 10 == 0;
+    const Key key = random() % 50 == 0 ? Key{{}, 0, nth} : Key{{}, 0, automatic_seq_min + 9 * nth};
+    const std::optional<Stamp> expected = alone.place(key, clock, timed, {clock});
+    std::optional<Stamp> stamp = timed ? std::nullopt : window.save_untimed(key, clock);
+    if (timed && window.save(key, clock)) stamp = {clock};
+    saved += stamp ? 1 : 0;
+    if (!stamp) {
+      window.close(behind);
+      stamp = behind.place(key, clock, timed, {clock});
+      window.open(behind);
+    }
+    ASSERT_EQ(stamp, expected) << nth;
+  }
+  EXPECT_GT(saved, 3000U);
+}
+
 // Twelve sensors of two groups and two layouts, which are mostly in step.
 class Concentrator {
  public:
