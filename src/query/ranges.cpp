@@ -330,9 +330,9 @@ bool picks_as_it_reads(const Sources& sources, const RangeQuery& query) {
 
 Result<AnswerBody> answer(Sources& sources, BatchReader& reader, const RangeQuery& query) {
   if (picks_as_it_reads(sources, query)) {
+    if (start_of(query) >= query.to) return RangeAnswer{SharedBytes(encoded(Records()))};
     std::optional<RangeAnswer> runs;
-    if (query.run_bytes_max > 0 && start_of(query) < query.to && reader.may_block())
-      runs = TRY(run_page(sources.tree, query));
+    if (query.run_bytes_max > 0 && reader.may_block()) runs = TRY(run_page(sources.tree, query));
     return runs ? std::move(*runs) : TRY(range_from_tree(sources, reader, query));
   }
   if (query.revision) return answer_with_late(sources, reader, query);

@@ -21,6 +21,9 @@ constexpr std::size_t row_size_max = 512;
 // Fewer are copied in the time that a thread takes to start.
 constexpr std::size_t rows_for_a_thread_min = 1 << 15;
 
+// Growing a small table copies it, and room that is never used costs nothing.
+constexpr std::size_t spare_rows_max = 4 << 20;
+
 bool is_direct(const RangeRead& read, const RecordTable& table) {
   return table.takes_runs() && read.options.derive.empty() &&
          row_size(table.specs()) <= row_size_max;
@@ -119,7 +122,7 @@ class LoadWork final : public RowsWork {
     }
     if (!whole.has_room(specs_, rows().count)) {
       const std::lock_guard lock(whole_.growing);
-      whole.reserve(specs_, rows().count);
+      whole.reserve(specs_, std::max(rows().count, std::min(16 * first, spare_rows_max)));
     }
     whole.extend(specs_, rows().count);
     const auto copy = [this, first] {

@@ -106,6 +106,29 @@ void unpack_narrow(const std::uint8_t* bytes, unsigned width, std::uint32_t* int
   }
 }
 
+// With no wider residuals, even their sums of sums within one frame fit 32 bits.
+constexpr unsigned summed_width_max = 23;
+
+// The same for wide values, such as uneven stamps: only their bases need 64 bits.
+template <Predictor predictor>
+void unpack_narrow(const std::uint8_t* bytes, unsigned width, std::uint64_t* __restrict into,
+                   Restorer<std::uint64_t, predictor>& restore) {
+  Restorer<std::uint32_t, predictor> within;
+  std::array<std::uint32_t, frame_size> parts;  // NOLINT(*-member-init)
+  unpack_narrow(bytes, width, parts.data(), within);
+  const auto widened = [](std::uint32_t part) -> std::uint64_t {
+    return static_cast<std::int32_t>(part);
+  };
+  const auto [origin, shift, last, slope] = restore;
+  std::uint64_t level = predictor == Predictor::least ? 0 : last;
+  for (std::size_t i = 0; i < frame_size; ++i) {
+    level += slope;
+    into[i] = origin + ((level + widened(parts[i])) << shift);
+  }
+  restore.level = level + widened(within.level);
+  restore.slope += widened(within.slope);
+}
+
 // The frames hold values [start, count). Only those from `first` on that fit `into` are decoded.
 template <class Word, class Restore>
 void get_frames(codec::Reader& in, std::size_t start, std::size_t count, std::size_t first,
@@ -128,11 +151,10 @@ void get_frames(codec::Reader& in, std::size_t start, std::size_t count, std::si
     }
     const std::size_t from = std::max(first, start) - start;
     const std::size_t to = std::min(frame_size, into.size() - start);
-    if constexpr (std::is_same_v<Word, std::uint32_t>) {
-      if (to == frame_size && width <= 32) {
-        unpack_narrow(bytes, width, &into[start], restore);
-        continue;
-      }
+    if (to == frame_size &&
+        width <= (sizeof(Word) == sizeof(std::uint32_t) ? 32 : summed_width_max)) {
+      unpack_narrow(bytes, width, &into[start], restore);
+      continue;
     }
     unpack_some(bytes, width, from, to, &into[start], restore);
   }
