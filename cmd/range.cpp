@@ -1,4 +1,5 @@
 #include "frontend/lost_notice.h"
+#include "frontend/matrix_output.h"
 #include "reading.h"
 #include "text/time_text.h"
 
@@ -17,17 +18,28 @@ Result<std::size_t> print_raw(Reading& reading, Instant from, Instant to, RangeO
   return count;
 }
 
-Result<> print_range(Reading& reading, const std::optional<std::string>& every,
-                     const std::optional<std::string>& order_name) {
-  const RangeOrder order = TRY(parse_order(order_name));
-  const std::optional<Duration> step = TRY(parse_step(every));
-  if (step && reading.raw()) return fail(ErrorCode::usage, "--every has no raw format; use arrow");
+struct RangeArguments {
+  std::optional<std::string> every;
+  std::optional<std::string> rate;
+  std::optional<std::string> order;
+  const CLI::Option* is_long = nullptr;
+};
+
+Result<> print_range(Reading& reading, const RangeArguments& given) {
+  const RangeOrder order = TRY(parse_order(given.order));
+  const std::optional<Duration> step = TRY(parse_step(given.every));
+  const std::optional<double> rate =
+      TRY(parse_matrix_rate(given.rate, step.has_value(), given.is_long->count() > 0));
+  if ((step || rate) && reading.raw())
+    return fail(ErrorCode::usage, "--{} has no raw format; use arrow", step ? "every" : "rate");
   const std::vector<Instant> span = TRY(reading.open());
-  const std::size_t count = TRY(step            ? reading.output().pictures(span[0], span[1], *step)
+  const std::size_t count = TRY(step   ? reading.output().pictures(span[0], span[1], *step)
+                                : rate ? write_matrix(reading.output(), span[0], span[1], *rate)
                                 : reading.raw() ? print_raw(reading, span[0], span[1], order)
                                                 : reading.output().range(span[0], span[1], order));
-  fmt::print(stderr, "{} {} in ({}, {}]\n", count, step ? "pictures" : "records",
-             format_instant(span[0]), format_instant(span[1]));
+  const std::string_view unit = step ? "pictures" : rate ? "rows" : "records";
+  fmt::print(stderr, "{} {} in ({}, {}]\n", count, unit, format_instant(span[0]),
+             format_instant(span[1]));
   reading.print_notices(span[0], span[1]);
   if (!step) return {};
   const std::string lost =
@@ -40,20 +52,26 @@ Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   reading->add_span(app);
   reading->add_long(app);
-  const auto every = std::make_shared<std::optional<std::string>>();
-  app.add_option("--every", *every, "In place of the records, a picture at each multiple of this")
+  const auto given = std::make_shared<RangeArguments>();
+  given->is_long = app.get_option("--long");
+  app.add_option("--every", given->every,
+                 "In place of the records, a picture at each multiple of this")
       ->type_name("DURATION");
-  const auto order = std::make_shared<std::optional<std::string>>();
-  app.add_option("--order", *order,
+  app.add_option("--rate", given->rate,
+                 "In place of the records, a matrix with so many aligned rows a second, and a "
+                 "column for each sensor")
+      ->type_name("RATE");
+  app.add_option("--order", given->order,
                  "`time`, which is the default; or `stored`, which is quicker, and keeps only each "
                  "sensor's records in order")
       ->type_name("ORDER");
-  return [reading, every, order] { return print_range(*reading, *every, *order); };
+  return [reading, given] { return print_range(*reading, *given); };
 }
 
 const Command command(Section::read, "range", "Stream every record between two instants",
                       "freezeframe range now-5s now --sensors relay-7 --format csv\n"
                       "  freezeframe range now-1h now --order stored --format arrow >hour.arrow\n"
+                      "  freezeframe range now-5s now --rate 30 --channels frequency --format csv\n"
                       "  freezeframe range now-5s now --every 100ms --long --format csv",
                       define);
 

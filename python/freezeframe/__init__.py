@@ -20,6 +20,7 @@ from .errors import (
     Unsafe,
     Unstable,
 )
+from .matrix import Matrix
 from .notices import DataWarning
 from .reads import Picture, Range, Report, Subscription
 from .sensors import Channel, Extent, Sensor, SensorList
@@ -29,7 +30,7 @@ from .writer import Receipt, Writer
 
 __all__ = [
     "Batch", "Changes", "Channel", "DataWarning", "Denied", "Error", "Expired", "Extent", "Invalid",
-    "Lost", "Mismatch", "NotFound", "Overloaded", "Picture", "Range", "Receipt", "Rejected",
-    "Report", "Sensor", "SensorList", "Store", "Subscription", "Table", "Unavailable", "Unsafe",
-    "Unstable", "Writer", "__version__", "connect",
+    "Lost", "Matrix", "Mismatch", "NotFound", "Overloaded", "Picture", "Range", "Receipt",
+    "Rejected", "Report", "Sensor", "SensorList", "Store", "Subscription", "Table", "Unavailable",
+    "Unsafe", "Unstable", "Writer", "__version__", "connect",
 ]

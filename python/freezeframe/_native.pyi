@@ -79,6 +79,11 @@ class RecordTable:
     ) -> None: ...
 
 
+def read_matrix(
+    reader: Reader, start: int, end: int, rate: float, options: ReadOptions
+) -> tuple[Buffer, list[str], list[str], Buffer, int]: ...
+
+
 def read_rejected(
     reader: Reader, start: int, end: int, options: ReadOptions, long: bool
 ) -> tuple[RecordTable, _Buffers]: ...

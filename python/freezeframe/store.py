@@ -15,6 +15,7 @@ from .errors import Invalid, Lost
 from .forks import OfThisProcess
 from .importing import split_by_sensor
 from .instants import ALL_TIME, Duration, Instant, duration_to_nanos, to_nanos
+from .matrix import Matrix
 from .notices import warn_of
 from .reads import (
     Events, Picture, Range, Source, Subscription, Summary, follow_events, read_audit, read_events,
@@ -196,6 +197,22 @@ class Store:
         return Range(source, span, options,
                      (_globs(sensors), dict(tags or {})) if by_present_names else None,
                      _step(every), long, order == "stored")
+
+    @_following_the_name
+    def matrix(
+        self, start: Instant, end: Instant, channel: str, rate: float, *, dataset: str = "live",
+        sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
+        replica: int | None = None, current_names: bool = False, counts: bool = False,
+        derive: Derive = (), classes: Classes = (), with_late: bool | None = None,
+        revision: Instant | None = None, aliases: Derive = ()
+    ) -> Matrix:
+        """That channel of each sensor that has it, in a row for each exact 1 / `rate` seconds."""
+        source = self._source(dataset)
+        options = _options(classes, wait, replica, sensors, tags, channel, current_names, counts,
+                           derive)
+        options = options.with_aliases(_aliases(aliases))
+        span = self._span(start, end, source, options)
+        return Matrix(source, span, rate, self._view(source, span[1], options, with_late, revision))
 
     @_following_the_name
     def summary(

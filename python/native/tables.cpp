@@ -1,8 +1,11 @@
 // Records as columns, for columns.py.
+#include "base/numbers.h"
 #include "binding.h"
+#include "client/matrix.h"
 #include "freezeframe/grid.h"
 #include "runtime/clock.h"
 #include "tables/range_rows.h"
+#include "text/channel_columns.h"
 
 namespace freezeframe::python {
 namespace {
@@ -85,6 +88,24 @@ void read_range(const RecordTable& table, Reader& reader, std::int64_t from, std
   if (rows.count > 0 || !has_given) each(take_buffers(rows));
 }
 
+// Its times, its columns' names and units, its values, and the size of each.
+auto matrix_of(Reader& reader, std::int64_t from, std::int64_t to, double rate,
+               const ReadOptions& options) {
+  Matrix matrix = without_gil([&] {
+    return read_matrix(reader, instant(from), instant(to), rate, options, signal_checks());
+  });
+  std::vector<std::string> names;
+  std::vector<std::string> units;
+  for (const Matrix::Column& column : matrix.columns) {
+    names.push_back(column.name);
+    units.push_back(unit_label(column.channel));
+  }
+  const auto values = std::make_shared<Bytes>(std::move(matrix.values));
+  return std::tuple(Buffer::of(std::move(matrix.times)), names, units,
+                    Buffer{values, std::as_bytes(std::span(*values)), true},
+                    number_size(matrix.type));
+}
+
 auto read_rejected(Reader& reader, std::int64_t from, std::int64_t to, const ReadOptions& options,
                    bool is_long) {
   Records all;
@@ -139,6 +160,7 @@ void bind_tables(py::module_& module) {
              return buffers_of(table, {.records = records, .at = instant(at)});
            })
       .def("read_range", read_range);
+  module.def("read_matrix", matrix_of);
   module.def("read_rejected", read_rejected);
 }
 

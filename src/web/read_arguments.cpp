@@ -1,5 +1,7 @@
 #include "web/read_arguments.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "base/fail.h"
@@ -84,6 +86,18 @@ Result<std::optional<Duration>> parse_step(const std::optional<std::string>& tex
   const Result<Duration> step = parse_duration(*text);
   if (!step) return fail(ErrorCode::usage, "the step: {}", step.error().message);
   return std::optional(*step);
+}
+
+Result<std::optional<double>> parse_matrix_rate(const std::optional<std::string>& text,
+                                                bool has_step, bool is_long) {
+  if (!text) return std::optional<double>();
+  if (has_step || is_long)
+    return fail(ErrorCode::usage,
+                "`rate` gives a matrix, so it goes with neither `every` nor `long`");
+  double rate = 0;
+  if (!absl::SimpleAtod(*text, &rate))
+    return fail(ErrorCode::usage, "the rate '{}' is no number", *text);
+  return std::optional(rate);
 }
 
 Result<RangeOrder> parse_order(const std::optional<std::string>& text) {

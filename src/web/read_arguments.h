@@ -43,6 +43,10 @@ class Moments {
 // That of `--every`, if it was given.
 Result<std::optional<Duration>> parse_step(const std::optional<std::string>& text);
 
+// That of a matrix, which goes with no step and is never long.
+Result<std::optional<double>> parse_matrix_rate(const std::optional<std::string>& text,
+                                                bool has_step, bool is_long);
+
 // "time" or "stored".
 Result<RangeOrder> parse_order(const std::optional<std::string>& text);
 

@@ -4,6 +4,7 @@
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/lost_notice.h"
+#include "frontend/matrix_output.h"
 #include "frontend/rollup_notice.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
@@ -76,6 +77,8 @@ Result<> serve_range(Call& call) {
   const bool is_long = TRY(call.query.take_flag("long"));
   const std::optional<Duration> step = TRY(parse_step(call.query.take("every")));
   const RangeOrder order = TRY(parse_order(call.query.take("order")));
+  const std::optional<double> rate =
+      TRY(parse_matrix_rate(call.query.take("rate"), step.has_value(), is_long));
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_span_headers(read, call.response));
   add_notice_headers(read, call.response);
@@ -85,8 +88,9 @@ Result<> serve_range(Call& call) {
         call.response);
   }
   const AnswerOutput output = output_of(read, call.response, is_long);
-  TRY(step ? output.pictures(read.instants[0], read.instants[1], *step)
-           : output.range(read.instants[0], read.instants[1], order));
+  TRY(step   ? output.pictures(read.instants[0], read.instants[1], *step)
+      : rate ? write_matrix(output, read.instants[0], read.instants[1], *rate)
+             : output.range(read.instants[0], read.instants[1], order));
   return {};
 }
 
