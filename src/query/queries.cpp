@@ -16,6 +16,9 @@ constexpr std::size_t inline_bytes_max = 512 << 10;
 // A picture only glances at most of its batches, and those of a long lateness are many.
 constexpr std::size_t glanced_bytes_max = 4 * inline_bytes_max;
 
+// A search for the keys of 40 ms of a group takes about as long.
+constexpr std::size_t inline_keys_max = 16 << 10;
+
 // A whole picture of more sensors takes over a millisecond.
 constexpr std::size_t inline_rows_max = 16 << 10;
 
@@ -449,7 +452,19 @@ void Queries::find_keys(std::vector<Key> keys, KeySought where, Done<FoundKeys> 
   search_keys(std::move(where), search_verdicts, std::move(done));
 }
 
+// A standby asks about every record soon after it is saved. On a full machine the worker would fall
+// behind, and the standby would then have to spool them all.
 void Queries::find_runs(KeySought sought, Done<FoundRuns> done) {
+  std::uint64_t keys = 0;
+  for (const KeyRun& run : sought.keys) keys += run.count;
+  if (keys > 0 && keys <= inline_keys_max && sought.since > store_.base->at()) {
+    Sources sources = store_.sources_for_keys({sought.since, sought.until});
+    store_.reader.stay_in_memory(glanced_bytes_max);
+    if (Result<FoundRuns> found = search_runs(sources, store_.reader, sought)) {
+      RARE_PATH("keys: a standby's are found in memory");
+      return done(std::move(found));
+    }
+  }
   search_keys(std::move(sought), search_runs, std::move(done));
 }
 
