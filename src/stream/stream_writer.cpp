@@ -301,6 +301,13 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
     const std::uint64_t timed = std::clamp(last_unhurried_ + 1, follower->held + 1, held);
     follower->slowest_ack = std::max(follower->slowest_ack, ack_timer_.age_of(timed, now.steady));
   }
+  // A replica says its count for each batch that is past a gap. If the missing one's ack could
+  // wait, no poll would find that gap for long, though it holds the frontier.
+  if (held >= acked_ && held < std::min(last_unhurried_, window_.released())) {
+    RARE_PATH("writer: a batch whose ack could wait may be lost");
+    ack_wanted_ = std::max(ack_wanted_, std::exchange(last_unhurried_, held));
+    for (Follower& each : followers_) each.poll_at = now.steady;
+  }
   follower->held = held;  // It falls if the replica lost its disk.
   // The replicas of many writers trade their rows directly.
   if (!update.only_own && row.entries.size() < 2 * many_writers) follower->row_to_relay = row;

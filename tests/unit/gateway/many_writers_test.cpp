@@ -72,6 +72,20 @@ TEST_F(ManyWriters, EachReportCostsOneBatchAndTwoShareTheirShortAcks) {
   expect_all_saved();
 }
 
+TEST_F(ManyWriters, ALostBatchIsSentAgainWithTheNextThoughItsAckCouldWait) {
+  start();
+  for (int phase = 0; phase < 4; ++phase) {
+    station->seat.mute = true;
+    report(1);
+    station->seat.mute = false;
+    const Instant next = due;
+    report(1);
+    EXPECT_TRUE(rig.run_until([&] { return rig.frontier() >= next; }, 8ms)) << phase;
+    report(5 + phase);
+  }
+  expect_all_saved();
+}
+
 TEST_F(ManyWriters, TheFrontierStaysBehindTheClockSoANewWriterIsOnTime) {
   start();
   EXPECT_FALSE(rig.run_until([&] { return rig.frontier() > rig.now(); }, 5ms));
