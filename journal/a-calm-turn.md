@@ -44,6 +44,8 @@ The cost was not its batches. A standby asks whether the group has each record t
 | A replica matches whole streaks, and the standby lists whole runs | 1,448 |
 | Its runs have no gaps. The first try still covered a run whose step was 2, which one lost record makes. | 1,395 |
 
+A short look-up is answered from memory on the live thread, for about 10 ns, since on a full machine the worker starves.
+
 The standby still takes about 200 ns, of which 45 keep the record and 40 are its simulated sensors. **So the ratio will rise as the rest gets cheaper.**
 If the two gateways lose different packets, each record that only the standby has is sought in the whole history. The benchmark has no such load, and we did not measure it.
 

@@ -688,3 +688,4 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Wrong clocks sealed the future](wrong-clocks-sealed-the-future.md)
 - [Zooming out past 1970 broke the console](console-ends-of-time.md)
 - [A view that nobody else had](a-view-that-nobody-else-had.md)
+- [A lost batch that nobody missed](a-lost-batch-that-nobody-missed.md)
