@@ -4,7 +4,7 @@
 And a scan is 17 times slower than ClickHouse's, because a node decodes what it could send. The plan was one new format for both: wide lanes to pack cheaply, and a page and a checksum for each channel.
 
 **The outcome.** **The budget is missed.** Rewriting is 6% cheaper in a running cluster and 10 to 20% in a replay, and decoding takes a sixth to two fifths less, with no change of format.
-A new format does not make rewriting cheaper. One for scans is built and tested, but is not in the product; see [what is left](#what-is-left).
+A new format does not make rewriting cheaper. One for scans is in the product; see [what is left](#what-is-left).
 
 ## Method
 
@@ -111,15 +111,14 @@ So a reader alone does 580 M noisy records a second on four of these cores, but 
 
 ## What is left
 
-The format is in the commit "Write blocks with a page and a checksum for each channel". The next commit takes it out, since nothing reads its pages yet, and a stored format cannot be taken back. Revert that one to go on.
+The format came back with [the scans that read it](scans-send-stored-runs.md).
 
 With it, `unit-history` and `unit-tier` passed, with both formats in every random history that runs for some rounds. So did 120 seeds of the simulator and 45 with `--tier`; 3 M inputs of the fuzzer `stored_columns`;
 and the system tests `old_data`, `repair`, `backup`, `holds`, `restore_into_old_nodes`, `tier` and `tier_restore`. The last two used the Python package of 0.8.0. The other tests of backups and tiers were not run.
 
-1. **The scan itself.** `add_ranges` and `next_sent_run` have no caller but the tests. `add_ranges` refuses a run of the first format, so a scan must send such blocks as whole tiles with their checksums.
-2. **Decide the order of pages** together with the merged files, as above. Today one channel is sent alone, but is not read from the disk alone.
-3. **Pictures are level only when warm,** and within the noise. A tile is twice as large, and cold pictures were not timed.
-4. **A merge still writes the first format,** since the copier has no config. That is safe, but such blocks lack pages.
-5. **Refusal by 0.8.0 was only read from its code.** It calls a table of contents of version 2 invalid, which is not damage, so it deletes nothing. Test that with the real program, on a folder, a backup and a tier. A restore into nodes of 0.8.0 should be refused before it starts.
-6. **Golden bytes** cover a run, but no whole file. Add one, and a cluster to the old data.
-7. `docs/storage.md` and `docs/sizing.md` still describe slices of 64 records. Delete the two sketches, or make the replay a command of `storage-bench`.
+1. **Decide the order of pages** together with the merged files, as above. Today one channel is sent alone, but is not read from the disk alone.
+2. **Pictures are level only when warm,** and within the noise. A tile is twice as large, and cold pictures were not timed.
+3. **A merge still writes the first format,** since the copier has no config. That is safe, but such blocks lack pages.
+4. **Refusal by 0.8.0 was only read from its code.** It calls a table of contents of version 2 invalid, which is not damage, so it deletes nothing. Test that with the real program, on a folder, a backup and a tier. A restore into nodes of 0.8.0 should be refused before it starts.
+5. **Golden bytes** cover a run, but no whole file. Add one, and a cluster to the old data.
+6. `docs/storage.md` and `docs/sizing.md` still describe slices of 64 records. Delete the two sketches, or make the replay a command of `storage-bench`.
