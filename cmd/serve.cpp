@@ -5,6 +5,7 @@
 
 #include "bench/run/schedule.h"
 #include "command.h"
+#include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
 #include "web/routes.h"
 #include "web/server.h"
@@ -22,11 +23,16 @@ struct Options {
   bool allow_writes = false;
 };
 
-// It must be the same in the next run, and no other server's.
-std::string default_slot(const Address& address) {
+// It must be no other server's, and the same in the next run, which may have another address or
+// host name. A folder that cannot keep the name keeps no records either.
+Result<std::string> default_slot(const Address& address, const std::filesystem::path& spool) {
+  const std::filesystem::path file = spool / "serve-slot";
+  if (std::error_code unused; std::filesystem::exists(file, unused)) return read_whole_file(file);
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
-  return fmt::format("serve {} on {}", address.text(), host.data());
+  std::string slot = fmt::format("serve {} on {}", address.text(), host.data());
+  if (make_folders(spool)) std::ignore = replace_whole_file(file, slot);
+  return slot;
 }
 
 // A clean stop leaves no span that may be lost. The server's threads never end, so none is awaited.
@@ -47,7 +53,6 @@ Result<> run(Options options) {
   const bool has_spool = !options.gateway.spool.empty();
   if (!has_spool && !options.gateway.slot.empty())
     return fail(ErrorCode::usage, "--slot needs --spool");
-  if (has_spool && options.gateway.slot.empty()) options.gateway.slot = default_slot(*address);
   std::optional<bench::Interruptions> interruptions;
   if (has_spool) interruptions.emplace();
   std::unique_ptr<Admin> admin = TRY(Admin::connect(options.cluster, Role::reader));
@@ -57,6 +62,8 @@ Result<> run(Options options) {
   if (has_spool && !options.allow_writes && !admin->cluster().uses_tls())
     return fail(ErrorCode::usage, "--spool is for writes, which without TLS need --allow-writes");
   web::Server server = TRY(web::Server::listen(admin->cluster(), *address));
+  if (has_spool && options.gateway.slot.empty())
+    options.gateway.slot = TRY(default_slot(*address, options.gateway.spool));
   web::Site site(std::move(admin), options.gateway);
   site.allows_writes = options.allow_writes;
   // Unlike fmt::print, a stream does not throw if nobody reads it.
@@ -88,7 +95,7 @@ Action define(CLI::App& app) {
                  "Keep written records here through an outage and a restart")
       ->type_name("DIR");
   app.add_option("--slot", options->gateway.slot,
-                 "With --spool, this writer's lasting name [its address and its machine's name]")
+                 "With --spool, this writer's lasting name [the one that DIR has kept]")
       ->type_name("NAME");
   app.add_option("--class", options->gateway.sensor_class,
                  "The class of any sensor that a write adds to --dataset [default]")

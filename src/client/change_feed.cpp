@@ -136,7 +136,9 @@ class ChangeFeed::Impl {
   };
 
   Result<Instant> stable() const;
+  Result<> check_selects_any() const;
   Result<> resume(const Dataset& dataset);
+  Result<> move_to(FeedCursor cursor, const Dataset& dataset);
   bool owes_late() const {
     return with_late_ && !cursor_.after && cursor_.logged < cursor_.through;
   }
@@ -174,8 +176,7 @@ Result<> ChangeFeed::Impl::open() {
   if (!options_.cursor.empty()) {
     TRY(resume(*dataset));
   } else {
-    // A selection that is misspelt is refused now. Later it may well have no sensor for a while.
-    if (!options_.follow) TRY(reader_.catalog_now(options_.read));
+    if (!options_.follow) TRY(check_selects_any());
     const Instant from = options_.from ? *options_.from : TRY(stable());
     TRY(reads::check_span(from, options_.to.value_or(last_of_a_feed)));
     cursor_ = {dataset->life, selection_hash(options_), 0, from, {}, from};
@@ -185,6 +186,16 @@ Result<> ChangeFeed::Impl::open() {
   if (options_.to || !options_.follow)
     end_ = std::min(options_.to ? *options_.to : TRY(stable()), last_of_a_feed);
   return {};
+}
+
+// A selection that is misspelt is refused now. Later it may well have no sensor for a while.
+Result<> ChangeFeed::Impl::check_selects_any() const {
+  const Result<CatalogView> now = reader_.catalog_now(options_.read);
+  const auto selects_at = [&](const std::optional<Instant>& at) {
+    return at && reader_.catalog_at(*at, options_.read).has_value();
+  };
+  if (now || selects_at(options_.from) || selects_at(options_.to)) return {};
+  return fail(now.error());
 }
 
 Result<> ChangeFeed::Impl::resume(const Dataset& dataset) {
@@ -199,11 +210,20 @@ Result<> ChangeFeed::Impl::resume(const Dataset& dataset) {
                 "the cursor is of a feed with other sensors, tags, channels or classes, another "
                 "partition, or another choice of late records");
   }
-  if (cursor_.losses == losses_hash(dataset, cursor_)) return {};
-  return fail(
-      ErrorCode::lost,
-      "since the cursor was given, a forced recovery has given up instants before it, at {}",
-      format_instant(cursor_.through));
+  return move_to(cursor_, dataset);
+}
+
+// A feed that does not need a forced group passes its span, and then knows of that loss.
+Result<> ChangeFeed::Impl::move_to(FeedCursor cursor, const Dataset& dataset) {
+  if (cursor_.losses != losses_hash(dataset, cursor_)) {
+    return fail(
+        ErrorCode::lost,
+        "since the cursor was given, a forced recovery has given up instants before it, at {}",
+        format_instant(cursor_.through));
+  }
+  cursor_ = cursor;
+  cursor_.losses = losses_hash(dataset, cursor_);
+  return {};
 }
 
 Result<std::optional<ChangeBatch>> ChangeFeed::Impl::next() {
@@ -211,7 +231,7 @@ Result<std::optional<ChangeBatch>> ChangeFeed::Impl::next() {
   for (const Uptime due = steady_now() + empty_batch_every;;) {
     Result<Step> step = take_step();
     if (step && step->records.empty()) {
-      cursor_ = step->cursor;
+      TRY(move_to(step->cursor, *reads_.dataset()));
       if (!is_at_end() && steady_now() < due) continue;
     }
     Result<ChangeBatch> batch = step ? batch_of(std::move(*step)) : fail(step.error());
@@ -300,7 +320,7 @@ Result<ChangeBatch> ChangeFeed::Impl::batch_of(Step step) {
     catalog.dataset =
         reads_.shown(TRY(reads_.dataset_with(catalog.sensors)), step.names_at, options_.read);
   }
-  cursor_ = step.cursor;
+  TRY(move_to(step.cursor, *reads_.dataset()));
   has_ended_ = is_at_end();
   return ChangeBatch{std::move(step.records), std::move(catalog), reads::format_cursor(cursor_),
                      cursor_.through};

@@ -18,6 +18,11 @@ bool is_not_found(const Result<T>& result) {
 }  // namespace
 
 Instant end_of_labels(const Dataset& dataset, Instant from, Instant to) {
+  // A step must end within a span of lost labels, since only its end is checked.
+  for (const LostLabels& lost : dataset.lost_labels) {
+    if (lost.after > from) to = std::min(to, lost.after);
+    if (lost.through > from) to = std::min(to, *lost.through);
+  }
   if (dataset.labels_changed <= from) return to;
   for (const LabelChange& change : dataset.label_changes) {
     if (change.after > from) to = std::min(to, *change.after);

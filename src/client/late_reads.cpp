@@ -4,6 +4,7 @@
 #include "client/dataset_reads.h"
 #include "client/timing.h"
 #include "reader/late.h"
+#include "reader/lost_labels.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::reads {
@@ -79,8 +80,14 @@ void DatasetReads::pin(Instant to, ReadOptions options, Done<ReadOptions> done) 
 
 Result<std::shared_ptr<Scan>> DatasetReads::scan_rejected(Instant from, Instant to,
                                                           const ReadOptions& options) {
-  if (!needs_catalog(options))
+  const auto check_labels_kept = [&]() -> Result<> {
+    if (options.sensors) return {};
+    return LabelsUse{names_of(to, options)}.check_classes(*dataset(), options.classes);
+  };
+  if (!needs_catalog(options)) {
+    TRY(check_labels_kept());
     return scan_logged(TRY(cover_known(options)).range(from, to), options);
+  }
   LabelsShown labels;
   if (const DatasetPtr before = dataset(); !options.classes.empty() && !before->archive) {
     Selection asked = wanted_by(options).ids;
@@ -91,6 +98,7 @@ Result<std::shared_ptr<Scan>> DatasetReads::scan_rejected(Instant from, Instant 
   }
   const bool confirmed = refresh();
   TRY(check_not_dropped());
+  TRY(check_labels_kept());
   if (!knows_arrivals(*dataset(), labels)) return catalog_too_old();
   if (!confirmed && !options.sensors && !view(dataset(), to, options)->has_names(options.filter)) {
     TRY(check_knows_rejected(from, to, options));

@@ -102,7 +102,8 @@ Result<> serve_line_protocol(const Request& request, Call& call) {
   const std::shared_ptr<PointWriter> writer = TRY(call.site.writers.of(arguments.dataset));
   TRY(response.check_rights());
   const PointsOutcome outcome = TRY(with_status_for_limits(
-      response, as_for_a_writer(writer->write(body, arguments.precision, arguments.sensor_class))));
+      response, as_for_a_writer(call.site.writers.unless_stopping(
+                    writer->write(body, arguments.precision, arguments.sensor_class)))));
   Site::Counts& counts = call.site.counts;
   counts.saved_values += outcome.saved;
   counts.late_values += outcome.late;

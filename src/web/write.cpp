@@ -144,7 +144,7 @@ Result<> serve_write(const Request& request, Call& call) {
                                 : write_lines(call.site.cluster_file(), options, lines);
   std::fclose(output);
   if (written || written.error().code == ErrorCode::rejected) return answers.finish();
-  return as_for_a_writer(written);
+  return as_for_a_writer(call.site.writers.unless_stopping(written));
 }
 
 }  // namespace freezeframe::web

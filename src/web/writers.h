@@ -27,6 +27,14 @@ class Writers {
   // Leaves in the spool what has no verdict. Later requests fail.
   Result<> finish();
 
+  // A write that the stop cut short must be sent again, whatever its gateway said.
+  template <class T>
+  Result<T> unless_stopping(Result<T> written) {
+    const std::lock_guard lock(mutex_);
+    if (!written && is_finished_) written.error().code = ErrorCode::unavailable;
+    return written;
+  }
+
  private:
   using Opened = Result<std::shared_ptr<PointWriter>>;
   using Opening = std::shared_ptr<const std::shared_future<Opened>>;

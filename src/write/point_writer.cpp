@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "base/fail.h"
+#include "formats/characters.h"
 #include "write/registration.h"
 
 namespace freezeframe {
@@ -284,7 +285,8 @@ std::unique_lock<std::shared_mutex> PointWriter::lock_to_change() {
 
 Result<PointsOutcome> PointWriter::write(std::string_view body, Duration precision,
                                          const std::string& sensor_class) {
-  return Body(*this, body, precision).write(sensor_class);
+  std::string decoded;
+  return Body(*this, TRY(formats::text_of_file(body, {}, decoded)), precision).write(sensor_class);
 }
 
 }  // namespace freezeframe

@@ -83,6 +83,8 @@ def test_each_record_goes_by_the_name_of_its_own_instant(trio: Cluster) -> None:
     after, _ = changes(trio, "--cursor", cursor, "--sensors", "in-*")
     assert values(before + after) == [("in-a", 1), ("in-b", 6)]
     assert changes(trio, "--from", start, "--sensors", "in-*")[0] == before + after
+    assert "in-a" in trio("changes", "--from", start, "--to", before[0]["stamp"],
+                          "--sensors", "in-a").stdout
 
 
 def test_a_late_record_comes_once_when_it_is_logged(cluster: Cluster) -> None:

@@ -270,6 +270,8 @@ def test_only_the_span_of_lost_labels_is_given_up(cluster: Cluster,
     assert [answer(cluster, *read) for read in kept] == answers
     assert "changed" in (answer(cluster, "at", during, "--current-names") or "")
     eventually(lambda: answer(cluster, "at", now(), "--sensors", "changed"))
+    assert answer(cluster, "late", earlier, during) is None
+    assert answer(cluster, "changes", "--from", earlier, "--sensors", "c*") is None
 
 
 def test_a_lost_sensor_that_changed_class_changes_no_picture(make_cluster: MakeCluster) -> None:

@@ -43,7 +43,7 @@ def test_each_field_is_a_sensor_and_a_retry_stores_nothing_twice(site: Site) -> 
     start, at = now(), time.time_ns() // 1000 + 2
     body = (f'bus,kv=230,bay=a/1 v=1.5,n=2i,on=t,state="closed" {at}\n# older\n'
             f"bus,bay=a/1,kv=230 v=0.5 {at - 1}\n").encode()
-    assert post(site, body, V2 + "&precision=us")[0] == 204
+    assert post(site, "\ufeff".encode() + body, V2 + "&precision=us")[0] == 204
     assert post(site, gzip.compress(body), V1 + "&precision=u", Content_Encoding="gzip")[0] == 204
     code, headers = post(site, body, V2 + "&precision=us")
     assert (code, headers["Freezeframe-Late-Values"]) == (204, "0")

@@ -153,6 +153,21 @@ def test_json_over_http_gets_200_only_if_every_record_is_kept(trio: Cluster,
     eventually(lambda: values_since(trio, start) == [1, 2])
 
 
+def test_a_server_at_another_address_sends_what_its_folder_has(trio: Cluster,
+                                                               tmp_path: Path) -> None:
+    start = now()
+    options = "--allow-writes", "--spool", str(tmp_path / "spool")
+    site = Site(trio, *options)
+    assert post_records(site, record("a", 1, seq=1))[0] == 200
+    eventually(lambda: values_since(trio, start) == [1])
+    with stalled(trio):
+        assert post_records(site, record("a", 2, seq=2)) == (200, ["spooled"])
+        site.process.kill()
+        site.process.wait()
+    trio.spawn("serve", "--listen", f"{trio.host}:{PORT + 1}", *options)
+    eventually(lambda: values_since(trio, start) == [1, 2])
+
+
 def test_nothing_is_accepted_that_the_spool_has_no_room_for(trio: Cluster, tmp_path: Path) -> None:
     (tmp_path / "file").touch()
     site = Site(trio, "--allow-writes", "--spool", str(tmp_path / "file"))
