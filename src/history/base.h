@@ -77,17 +77,9 @@ struct Rollups {
   Spans held;  // Before the horizon.
   // Those before this may be of 0.7.0, which left out the good values of a partly bad record.
   Instant whole_from = end_of_time;
-  // The entries of the late log with later base times are rolled up too, as they fall due. Release
-  // 0.8.0 drops this field from any base that it writes, and so must.
-  Instant late_from = end_of_time;
 
   Spans kept() const { return either(held, {{horizon, end_of_time}}); }
   Spans coarse() const { return common(covered, {{beginning_of_time, whole_from}}); }
-
-  // Such an entry may be in any later file, so none of those may be missing.
-  bool has_late_after(Instant from) const {
-    return late_from <= from && without({{from, through}}, covered).empty();
-  }
 };
 
 struct Base {

@@ -327,7 +327,7 @@ Result<Sources> Queries::gather(const SummaryQuery& query) const {
   const Rollups& rollups = store_.base->rollups;
   const Instant rolled_to = std::min(query.to, rollups.through);
   const auto has_start = [&](Hold span) { return span.from <= query.from && rolled_to <= span.to; };
-  if ((query.revision && !rollups.has_late_after(query.from)) || query.from >= rolled_to ||
+  if (query.revision || query.from >= rolled_to ||
       std::ranges::none_of(rollups.covered, has_start)) {
     TRY(check_kept(query.from, query.to));
   } else if (rolled_to < query.to) {

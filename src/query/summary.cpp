@@ -4,11 +4,9 @@
 
 #include "history/late/late_log.h"
 #include "history/reading/totals_view.h"
-#include "history/upkeep/late_rollups.h"
 #include "query/answers.h"
 #include "query/summary_grid.h"
 #include "query/summary_parts.h"
-#include "wire/amendment_keys.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -31,21 +29,6 @@ void for_each_stretch(const Records& records, Visit visit) {
     }
     visit(first, last);
   }
-}
-
-tl::unexpected<Error> has_rows_of_a_file(SensorId sensor) {
-  return fail(ErrorCode::expired,
-              "only rollups are kept there, and they cannot have the rows that a file added to "
-              "sensor {}. Read without late records, or leave that sensor out",
-              raw(sensor));
-}
-
-tl::unexpected<Error> cannot_split(SensorId sensor, const LateRollup& row) {
-  if (!row.is_exact) return has_rows_of_a_file(sensor);
-  return fail(ErrorCode::expired,
-              "only rollups are kept there, and one of sensor {} has late records from both before "
-              "and after that revision. Give a revision from @{} on",
-              raw(sensor), row.logged.greatest.time_since_epoch().count());
 }
 
 // The channels that a summary must decode: those that it gives, and their quality words.
@@ -82,11 +65,10 @@ class Summarizer {
     for (const FileRef& root : tree_.base().rollups.roots) {
       if (start_ < from_) TRY(add_rollups(root, candidates_));
     }
-    BatchReader reader;
-    if (query_.revision && start_ < from_) TRY(add_expired_late(LateLog(sources, tree_, reader)));
     if (from_ == to_) return finish();
     for (const FileRef& root : tree_.base().roots) TRY(add_file(root, candidates_));
     const Instant after = std::max(from_, tree_.base().at());
+    BatchReader reader;
     for (const BatchRef& batch : sources.batches) {
       if (!batch.stamps.meets(after, to_)) continue;
       TRY(add_records(*TRY(reader.read_saved(batch, query_.sensors)), after));
@@ -119,55 +101,6 @@ class Summarizer {
     }));
     for (const FileRef& child : children) {
       if (added && deeper.contains(child.to)) added = add_rollups(child, deeper[child.to]);
-    }
-    return added;
-  }
-
-  // The late records whose base times only rollups stand for. Some have yet to be rolled up.
-  Result<> add_expired_late(LateLog log) {
-    const Rollups& rollups = tree_.base().rollups;
-    for (const FileRef& root : rollups.roots) TRY(add_late_rollups(root, query_.sensors));
-    const LateLog::Scan scan{.after = start_,
-                             .through = from_,
-                             .sensors = query_.sensors,
-                             .revision = query_.revision,
-                             .logged_after = rollups.through};
-    return log.scan(scan, [this](const LateEntries& entries, auto rows) -> Result<> {
-      const Records records = entries.only(rows).records;
-      for (std::size_t row = 0; row < records.size(); ++row) {
-        if (is_amendment(records[row].key)) return has_rows_of_a_file(records.sensor[row]);
-      }
-      return add_records(records, start_);
-    });
-  }
-
-  // A sensor may have only late records, so it need not be among the candidates.
-  Result<> add_late_rollups(const FileRef& ref, const Selection& sensors) {
-    if (ref.to <= start_) return {};
-    std::vector<FileRef> children;
-    std::map<Instant, std::vector<SensorId>> deeper;  // By the end of a child.
-    Result<> added;                                   // No fault of the file's.
-    TRY(tree_.open(ref, [&](TreeFile& file) -> Result<> {
-      children = file.contents().children;
-      for (const SensorId sensor : sensors_with_late_rollups(file)) {
-        if (!added || !wants(sensor) || !selects(sensors, sensor)) continue;
-        const std::vector<LateRollup> rows = TRY(read_late_rollups(file, sensor));
-        for (const LateRollup& row : rows) {
-          if (!added || row.totals.to <= start_ || row.totals.from >= from_ ||
-              row.logged.least > *query_.revision)
-            continue;
-          const bool is_whole = row.is_exact && row.logged.greatest <= *query_.revision;
-          if (!children.empty() && !(is_whole && is_in_one_window(row.totals))) {
-            deeper[row.file.to].push_back(sensor);
-          } else {
-            added = is_whole ? add_rollup(sensor, row.totals) : cannot_split(sensor, row);
-          }
-        }
-      }
-      return {};
-    }));
-    for (const FileRef& child : children) {
-      if (added && deeper.contains(child.to)) added = add_late_rollups(child, deeper[child.to]);
     }
     return added;
   }

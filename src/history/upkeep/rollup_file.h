@@ -47,10 +47,6 @@ struct RollupRow {
   std::map<BadWords, PartlyBad> partly_bad;  // Of some that are.
 
   PartlyBad& part_for(const BadWords& words);
-
-  // Each must have its layout.
-  void add(const Record& record);
-  void merge(const RollupRow& other);
 };
 
 // Sensors come in order, and each has some rows, in order of time.
