@@ -89,6 +89,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Streaks](streaks.md) | What form of batch is quick for all traffic? | Each sensor's records together, with keys and times as lines. |
 | [Rewriting the log into blocks](rewriting-into-blocks.md) | Why did rewriting double a node's CPU? | It decoded, sorted and hashed everything again. Blocks are now made from streaks. |
 | [The second format of block](the-second-block-format.md) | Would a new format make rewriting three times cheaper? | No: packing is under a fifth of it. One with a page for each channel serves scans. |
+| [Cheap blocks](cheap-blocks.md) | Should each replica rewrite, or only one? | Each, a sensor at a time, with no hashing on the live path. One rewriter would save about 15% of it. |
 | [Scans send stored runs](scans-send-stored-runs.md) | Can a scan keep up with a column store? | With DuckDB, yes, if readers decode. Reads of a few milliseconds still lose. |
 | [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
 | [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
