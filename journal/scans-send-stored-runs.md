@@ -58,11 +58,11 @@ Only the column "Taken" was built. The reasons beside it are arithmetic.
 - **That a short read's time is in reading.** Through Python it takes eight round trips: the catalogue, a probe of the start, the notices of gaps and of a record at the start, and the read itself. Each wakes six threads. The notices now go side by side, but they still cost more than the read.
 - **That an empty span is free.** Python's probe read an index's totals for it. It is now answered at once.
 - **That a reader can tell a run's format by itself.** One wrong bit made a checked run look like one with no checksums, which a test of every bit found. The page now says which it has.
+- **That an Arrow stream may pass on batches as they come.** Then its bytes changed once the records were indexed, though a read promises the same bytes. A range by time now cuts its batches at one size.
 
 ## What is left
 
 - Ask for a short read's catalogue, notices and records in one round trip.
 - One channel is sent alone, but the node still reads and checks all six. The nodes take a third or more of such a scan's CPU.
 - Pages of the log, and of the view with late records, still come from one replica in turn. So do the records of a slice of over 14 MB.
-- Where an Arrow stream's batches end may depend on how the records are stored, so compare streams by their rows.
 - The live lag beside many scans was not measured again.

@@ -118,9 +118,12 @@ Result<std::size_t> AnswerOutput::range(Instant from, Instant to, RangeOrder ord
     const ReadOptions pinned = TRY(reader.with_revision(to, options));
     const tables::RecordTable table(TRY(reader.catalog_at(to, pinned)), RecordKind::range, is_long);
     ArrowStream stream(table.specs(), write);
-    const std::size_t count = TRY(tables::stream_rows(
-        {reader, from, to, pinned, order}, table, {tables::rows_in_a_batch(table.specs())},
-        [&](const tables::Rows& rows) { return stream.write(rows); }));
+    // A range by time has the same bytes every time, so its batches have one size.
+    const std::size_t batch = tables::rows_in_a_batch(table.specs());
+    const tables::BatchSize size{batch, order == RangeOrder::time ? batch : SIZE_MAX};
+    const std::size_t count =
+        TRY(tables::stream_rows({reader, from, to, pinned, order}, table, size,
+                                [&](const tables::Rows& rows) { return stream.write(rows); }));
     TRY(stream.finish());
     return count;
   }

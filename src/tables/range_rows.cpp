@@ -162,7 +162,7 @@ class Batches {
       : open(specs.size()), specs_(specs), size_(size), each_(each) {}
 
   Result<> add(Rows& rows) {
-    if (rows.count > size_.least / 2 && rows.count <= size_.most) {
+    if (!is_exact() && rows.count > size_.least / 2 && rows.count <= size_.most) {
       TRY(flush());
       return each_(rows);
     }
@@ -173,6 +173,9 @@ class Batches {
     }
     return {};
   }
+
+  // Then where batches end does not depend on how the records are stored.
+  bool is_exact() const { return size_.least == size_.most; }
 
   Result<> flush_if_full() { return open.count >= size_.least ? flush() : Result<>(); }
 
@@ -205,8 +208,19 @@ Result<std::size_t> stream_rows(const RangeRead& read, const RecordTable& table,
     count(rows.count);
     return batches.add(rows);
   };
+  // Rows with texts of any length cannot be split.
+  const bool splits_pages =
+      batches.is_exact() &&
+      std::ranges::count(table.specs(), ColumnType::text, &ColumnSpec::type) == 0;
+  Rows part(table.specs().size());
+  const auto add_part = [&](Rows&) -> Result<> {
+    TRY(batches.add(part));
+    part.clear();
+    return {};
+  };
   const auto add_page = [&](const Records& page) {
     count(page.size());
+    if (splits_pages) return table.stream({page}, part, add_part, 0);
     return table.stream(
         {page}, batches.open, [&](Rows&) { return batches.flush_if_full(); }, 0);
   };
