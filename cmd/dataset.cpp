@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "base/object_store.h"
 #include "directory/decide.h"
 #include "freezeframe/extent.h"
@@ -27,6 +29,7 @@ struct Options {
   std::optional<std::string> rollup;
   std::optional<std::string> rollup_retention;
   std::optional<std::string> sensor_class;
+  std::vector<std::string> read_classes;
   bool archive = false;
   bool yes = false;
   std::size_t groups = 1;
@@ -53,6 +56,11 @@ Result<DatasetOptions> settings_in(const Options& options) {
   }
   if (options.frontier) settings.majority_frontier = *options.frontier == "majority";
   if (options.after_power_loss) settings.trusts_disks = *options.after_power_loss == "trust";
+  if (options.read_classes == std::vector<std::string>{"all"}) {
+    settings.read_classes.emplace();
+  } else if (!options.read_classes.empty()) {
+    settings.read_classes = options.read_classes;
+  }
   return settings;
 }
 
@@ -120,6 +128,7 @@ Json json_of(const Dataset& dataset) {
           {"lateness", dataset.archive ? Json() : Json(format_duration(dataset.lateness))},
           {"lateness_needs", needs_of(dataset)},
           {"classes", classes_of(dataset)},
+          {"read_classes", dataset.read_classes.empty() ? Json() : Json(dataset.read_classes)},
           {"max_skew", dataset.archive ? Json() : Json(format_duration(dataset.max_skew))},
           {"retention", retention_of(dataset)},
           {"frontier", dataset.archive ? Json() : Json(frontier_of(dataset))},
@@ -163,6 +172,11 @@ std::string table_of(const std::vector<const Dataset*>& datasets) {
       text += fmt::format("'{}' has rollups of {}, and their retention is {}.\n",
                           printable(dataset->name), format_duration(*every),
                           rollup_retention_of(*dataset));
+    }
+    if (!dataset->read_classes.empty()) {
+      text +=
+          fmt::format("A read of '{}' that names no class takes: {}.\n", printable(dataset->name),
+                      printable(fmt::to_string(fmt::join(dataset->read_classes, ", "))));
     }
     if (dataset->tier.empty()) continue;
     text += fmt::format("The tier of '{}' is {}, and its local retention is {}.\n",
@@ -332,13 +346,28 @@ Result<> check_with_class(const Options& options, DatasetOptions settings, Admin
   return {};
 }
 
+Result<> check_read_classes(const Options& options, const DatasetOptions& settings,
+                            const Catalog& catalog) {
+  const Dataset& dataset = *TRY(catalog.dataset(options.name));
+  if (settings.read_classes && !settings.read_classes->empty() && dataset.read_classes.empty())
+    return fail(ErrorCode::unsafe, "--read-classes needs release 0.9.0 on the directory's nodes");
+  if (options.sensor_class && *options.sensor_class != default_class && !options.common.json &&
+      dataset.read_classes.empty() && dataset.longest_lateness() > dataset.lateness) {
+    fmt::print(stderr,
+               "A read that names no class, and not only whole names of sensors, waits for the "
+               "slowest class. `dataset set {} --read-classes default` spares it that.\n",
+               printable(dataset.name));
+  }
+  return {};
+}
+
 Result<> set(const Options& options) {
   if (!options.lateness && !options.max_skew && !options.retention && !options.frontier &&
       !options.tier && !options.local_retention && !options.rollup && !options.rollup_retention &&
-      !options.after_power_loss) {
+      !options.after_power_loss && options.read_classes.empty()) {
     return fail(ErrorCode::usage,
                 "give --lateness, --max-skew, --retention, --tier, --local-retention, --rollup, "
-                "--rollup-retention, --frontier or --after-power-loss");
+                "--read-classes, --rollup-retention, --frontier or --after-power-loss");
   }
   DatasetOptions settings = TRY(settings_in(options));
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
@@ -354,6 +383,7 @@ Result<> set(const Options& options) {
     TRY(admin->set_class(options.name, {*options.sensor_class, lateness}, options.groups));
   }
   TRY(admin->set_dataset(options.name, settings));
+  TRY(check_read_classes(options, settings, *admin->cached()));
   return show(options, *admin);
 }
 
@@ -441,7 +471,8 @@ Action define(CLI::App& app) {
       ->capture_default_str();
   CLI::App& setting = verbs.add("set", "Change a live dataset's settings",
                                 "freezeframe dataset set live --lateness 30ms\n"
-                                "  freezeframe dataset set live --class slow --lateness 2s",
+                                "  freezeframe dataset set live --class slow --lateness 2s\n"
+                                "  freezeframe dataset set live --read-classes default",
                                 [options] { return set(*options); });
   add_settings(setting, *options);
   CLI::Option* of_class =
@@ -454,6 +485,12 @@ Action define(CLI::App& app) {
       .add_option("--groups", options->groups, "With --class: give it at least this many groups")
       ->capture_default_str()
       ->needs(of_class);
+  setting
+      .add_option("--read-classes", options->read_classes,
+                  "The classes that a read takes if it names none; or `all`, as at first")
+      ->type_name("A,B")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   setting.add_flag("--yes", options->yes,
                    "Do not ask, even if history or rollups are deleted at once");
   CLI::App& dropping =

@@ -10,6 +10,7 @@
 #include "client/conditions.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/read_classes.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
 #include "operator.h"
@@ -27,6 +28,7 @@ constexpr std::size_t raw_table_values = 4 << 20;
 
 std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
   auto reading = std::make_shared<Reading>();
+  reading->is_of_records_ = scope == Scope::records || scope == Scope::final_records;
   add_cluster_option(app, reading->cluster_);
   add_dataset_option(app, reading->dataset_);
   std::vector<std::string> formats{"table", "csv", "json"};
@@ -38,7 +40,7 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
            "Only those logged by this instant, so that the answer never changes [all so far]")
         ->type_name("INSTANT");
   }
-  if (scope == Scope::records || scope == Scope::final_records) {
+  if (reading->is_of_records_) {
     formats.insert(formats.end(), {"arrow", "raw"});
     app.add_option("--sensors", reading->arguments_.globs,
                    "Only sensors whose name matches; may be repeated")
@@ -152,6 +154,11 @@ Result<std::vector<Instant>> Reading::open(std::span<const std::string> conditio
   }
   const Moments moments = TRY(Moments::parse(texts, zone_));
   reader_ = TRY(connect());
+  if (is_of_records_) options_ = reader_->with_read_classes(std::move(options_));
+  // `publish` outlives the reader of its log. Unlike fmt::print, a stream does not throw then.
+  if (const std::string text = find_class_notice(*reader_, options_, Caller::command);
+      !text.empty())
+    std::cerr << printable(text) << '\n';
   if (reader_->dataset()->archive && zone_.empty()) explain_local_time(texts);
   std::vector<Instant> instants = TRY(moments.resolve(*reader_, options_));
   if (!instants.empty())

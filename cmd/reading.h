@@ -69,6 +69,7 @@ class Reading {
   std::string format_ = "table";
   bool json_ = false;
   bool is_long_ = false;
+  bool is_of_records_ = false;
   std::vector<const CLI::Option*> instants_;
 
   ReadOptions options_;

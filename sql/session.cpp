@@ -3,6 +3,7 @@
 #include "client/conditions.h"
 #include "client/dataset_reads.h"
 #include "client/moved_sensors.h"
+#include "frontend/read_classes.h"
 #include "runtime/cluster/cluster_file.h"
 #include "tables/answer_tables.h"
 #include "web/read_arguments.h"
@@ -48,7 +49,7 @@ Result<TableRead> Session::bind(Read read, const std::vector<std::string>& insta
                                 web::Query named) {
   const std::string zone = named.take("tz").value_or("UTC");
   const Moments moments = TRY(Moments::parse(instants, zone));
-  const ReadOptions options = TRY(TRY(named.take_read_arguments()).parse(zone));
+  const ReadOptions given = TRY(TRY(named.take_read_arguments()).parse(zone));
   const std::string cluster =
       TRY(named.has("cluster") ? named.require("cluster") : usual_cluster());
   const Key key(cluster, named.take("dataset").value_or("live"));
@@ -58,6 +59,7 @@ Result<TableRead> Session::bind(Read read, const std::vector<std::string>& insta
     // Some reads fail only when they run, which is too late to bind again.
     reader->fetch_dataset();
     TRY(ReaderInside::of(*reader).check_not_dropped());
+    const ReadOptions options = reader->with_read_classes(given);
     Use use{reader, options, {}, named};
     use.instants = TRY(moments.resolve(*reader, options));
     auto rest = named;
@@ -67,6 +69,13 @@ Result<TableRead> Session::bind(Read read, const std::vector<std::string>& insta
       use.options =
           TRY(reads::with_revision_for(conditions, *reader, use.instants.back(), options));
     TableRead table = TRY(read(use));
+    if (std::string text = find_class_notice(*reader, options, Caller::library); !text.empty()) {
+      table.notices = [text, others = table.notices] {
+        std::vector<Notice> notices = others ? others() : std::vector<Notice>();
+        notices.push_back({"classes", text});
+        return notices;
+      };
+    }
     if (!warns) table.notices = nullptr;
     return table;
   };

@@ -337,6 +337,8 @@ struct DatasetHead {
   // if no disk is ever put back from a copy. See journal/three-voters-within-seconds.md.
   bool trusts_disks = false;
   std::vector<LostLabels> lost_labels;
+  // The classes that a read takes if it names none. If empty, all. See `Reader::with_read_classes`.
+  std::vector<std::string> read_classes;
 
   std::uint64_t labels_version(GroupId group) const;
 

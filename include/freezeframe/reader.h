@@ -91,6 +91,8 @@ struct ReadOptions {
   // For `rejected`, with a `revision`: only what the view with late records has gained since this.
   std::optional<Instant> logged_after;
 
+  bool has_read_classes = false;  // Its `classes` are the dataset's, and not the caller's.
+
   bool is_with_late() const { return with_late || revision; }
 };
 
@@ -267,6 +269,11 @@ class Reader {
   // Where sensors with a rate missed reports in (from, to], and where the others had no gateway.
   Result<Gaps> gaps(Instant from, Instant to, const ReadOptions& options = {},
                     const GapEffort& effort = {});
+
+  // Gives the options the dataset's `read_classes`, unless they name classes, or sensors by their
+  // ids or whole names. The commands, HTTP, Python and SQL call it for each read of records. It
+  // never waits, and learns of a new setting in the background.
+  ReadOptions with_read_classes(ReadOptions options);
 
   // The options that a read with late records would use, so that several reads up to `to` can share
   // a revision. If it chooses one, `wait` grows by the time that the newest takes to be final.

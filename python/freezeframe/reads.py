@@ -63,6 +63,12 @@ class Source:
         dataset, sensors = self.reader.catalog_at(at, options)
         return self.adopt(dataset), as_array(sensors, np.uint32)
 
+    def with_read_classes(self, options: _native.ReadOptions) -> _native.ReadOptions:
+        options, notice = self.reader.with_read_classes(options)
+        if self.warns:
+            warn_of([notice])
+        return options
+
     def warn_of_span(
         self, span: tuple[int, int], options: _native.ReadOptions, conditions: Sequence[str] = ()
     ) -> None:

@@ -143,7 +143,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         at = self._nanos(instant, source, options)
         options = self._view(source, at, options, with_late, revision)
         return read_picture(source, at, options, long)
@@ -164,7 +164,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, "1s" if wait is None else wait, replica, sensors, tags,
                            channels, current_names, counts, derive)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         start = None if after is None else self._nanos(after, source, options)
         stream = source.reader.subscribe(rate, start, options, wait is not None)
         return Subscription(source, options, stream)
@@ -190,7 +190,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         by_present_names = current_names and (_globs(sensors) or tags)
@@ -235,7 +235,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         summary = read_summary(source, span, points, _step(every), options)
@@ -256,7 +256,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         conditions = _texts(where)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision, conditions)
@@ -272,7 +272,7 @@ class Store:
         """The sensors that met a condition such as "v? < 200", by how far each went past it."""
         source = self._source(dataset)
         options = _options(classes, wait, None, sensors, tags, derive=derive)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         span = self._span(start, end, source, options)
         return read_ranking(source, span, where,
                             self._view(source, span[1], options, with_late, revision, [where]))
@@ -286,7 +286,7 @@ class Store:
         """As `events`, some at a time as they happen, for ever. It waits out any stall."""
         source = self._source(dataset)
         options = _options(classes, "1s", None, sensors, tags, channels, derive=derive)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         return follow_events(source, self._nanos(after, source, options), _texts(where), options)
 
     @_following_the_name
@@ -306,7 +306,7 @@ class Store:
             raise Invalid("the cursor is empty")
         source = self._source(dataset)
         options = _options(classes, wait, None, sensors, tags, channels, counts=counts)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         first, last = (None if each is None else self._nanos(each, source, options)
                        for each in (start, to))
         part = partition if isinstance(partition, str) else "{}/{}".format(*partition)
@@ -327,6 +327,7 @@ class Store:
         """
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names)
+        options = source.with_read_classes(options)
         span = self._span(start, end, source, options)
         return read_gaps(source, span, self._view(source, span[1], options, with_late, revision),
                          self._shows_late(with_late) or revision is not None)
@@ -341,7 +342,7 @@ class Store:
         """The late log: records that were rejected, each with its reason."""
         source = self._source(dataset)
         options = _options(classes, "1s", None, sensors, tags, channels, current_names, counts)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
         warn_of(_native.notices_of_late_log(source.reader, first, last, options))

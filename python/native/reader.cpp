@@ -10,6 +10,7 @@
 #include "frontend/follow_events.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/read_classes.h"
 #include "frontend/report_stream.h"
 #include "frontend/rollup_notice.h"
 #include "frontend/sources.h"
@@ -337,6 +338,11 @@ void bind_reader(py::module_& module) {
       .def("sensors_cut_at_start", sensors_cut_at_start)
       .def("with_sources", with_sources)
       .def("with_revision", with_revision)
+      .def("with_read_classes",
+           [](Reader& reader, const ReadOptions& given) {
+             const ReadOptions options = reader.with_read_classes(given);
+             return std::pair(options, find_class_notice(reader, options, Caller::library));
+           })
       .def("catalog_at", catalog_at)
       .def("dataset_of", dataset_of)
       .def("digest",

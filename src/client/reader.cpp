@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "base/glob.h"
 #include "client/conditions.h"
 #include "client/event_walk.h"
 #include "client/moved_sensors.h"
@@ -21,6 +22,8 @@ namespace {
 constexpr std::size_t groups_per_thread = 16;
 constexpr std::size_t threads_max = 8;
 constexpr Duration first_seal_pause = std::chrono::milliseconds(5);
+
+constexpr Duration read_classes_kept_for = std::chrono::seconds(1);
 
 // A frontier that trails by this, beyond the lateness, may be that of a group which has restarted
 // and was waiting for a client (C2). It gets so long to move, but seldom, as it may just be
@@ -144,6 +147,7 @@ class Reader::Impl : public DatasetReads {
 
   DerivedReads derived{*this};
   std::atomic<Uptime> woke_groups_at = long_ago;
+  std::atomic<Uptime> read_classes_asked_at = steady_now();
 };
 
 DatasetReads& ReaderInside::of(Reader& reader) { return *reader.impl_; }
@@ -210,6 +214,25 @@ Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
   return impl_->read_range(
       TRY(impl_->cover(to, pinned)).range(from, to), pinned,
       [&](const Records& page) { return impl_->show(page, options, each); }, order);
+}
+
+// No group tells of a change to them, so a reader that lives long has to ask.
+ReadOptions Reader::with_read_classes(ReadOptions options) {
+  const auto known = dataset();
+  if (known->classes.empty() || !options.classes.empty() || options.sensors) return options;
+  if (const Uptime now = steady_now();
+      now > impl_->read_classes_asked_at.load() + read_classes_kept_for) {
+    impl_->read_classes_asked_at = now;
+    impl_->loops.refresh([] {});
+  }
+  const auto is_a_name = [&](const std::string& glob) {
+    return !is_pattern(glob) || known->find(glob) != nullptr;
+  };
+  const std::vector<std::string>& globs = options.filter.globs;
+  if (!globs.empty() && std::ranges::all_of(globs, is_a_name)) return options;
+  options.classes = known->read_classes;
+  options.has_read_classes = !options.classes.empty();
+  return options;
 }
 
 Result<ReadOptions> Reader::with_revision(Instant to, const ReadOptions& options) {

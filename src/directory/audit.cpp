@@ -1,5 +1,7 @@
 #include "directory/audit.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/codec.h"
@@ -174,6 +176,10 @@ class Auditor {
     add("frontier", frontier(old->majority_frontier), frontier(head.majority_frontier));
     const auto policy = [](bool trusts) { return trusts ? "trust" : "wait"; };
     add("after_power_loss", policy(old->trusts_disks), policy(head.trusts_disks));
+    const auto read_classes = [](const DatasetHead& each) {
+      return each.read_classes.empty() ? "all" : fmt::to_string(fmt::join(each.read_classes, ","));
+    };
+    add("read_classes", read_classes(*old), read_classes(head));
     for (const Trigger& trigger : old->triggers) {
       if (std::ranges::count(head.triggers, trigger.id, &Trigger::id) == 0) note(trigger, false);
     }

@@ -104,6 +104,15 @@ Result<> take_rollup(const DatasetOptions& options, DatasetHead& head) {
   return {};
 }
 
+Result<> take_read_classes(std::vector<std::string> names, DatasetHead& head) {
+  if (head.archive) return fail(ErrorCode::usage, "an archive has no classes");
+  for (const std::string& name : names) TRY(head.lateness_of_class(name));
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
+  head.read_classes = std::move(names);
+  return {};
+}
+
 Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   if (head.archive && (options.lateness || options.max_skew || options.retention)) {
     return fail(ErrorCode::usage, "an archive has no lateness, skew or retention");
@@ -116,6 +125,7 @@ Result<> take_options(const DatasetOptions& options, DatasetHead& head) {
   head.trusts_disks = options.trusts_disks.value_or(head.trusts_disks);
   head.majority_frontier = options.majority_frontier.value_or(head.majority_frontier);
   if (options.lateness) TRY(take_lateness(options.sensor_class, *options.lateness, head));
+  if (options.read_classes) TRY(take_read_classes(*options.read_classes, head));
   head.max_skew = options.max_skew.value_or(head.max_skew);
   head.retention = options.retention.value_or(head.retention);
   if (head.max_skew <= Duration::zero() || head.max_skew > lateness_max) {

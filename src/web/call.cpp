@@ -4,6 +4,7 @@
 #include "client/dataset_reads.h"
 #include "client/moved_sensors.h"
 #include "client/span_parts.h"
+#include "frontend/read_classes.h"
 #include "text/time_text.h"
 #include "web/read_arguments.h"
 #include "web/timing.h"
@@ -70,6 +71,11 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
                 "the names of aliases and derived channels may have {} bytes in all",
                 new_name_bytes_max);
   read.reader = TRY(reader_of(dataset, read.options.classes));
+  if (shape != Shape::object && !guest) {
+    read.options = read.reader->with_read_classes(std::move(read.options));
+    if (const auto names = classes_left_out(*read.reader, read.options); !names.empty())
+      response.headers.emplace_back("Freezeframe-Classes-Left-Out", std::to_string(names.size()));
+  }
   const ReadOptions asked = read.options;
   if (guest)
     read.options = {.filter = {guest->globs()},

@@ -41,6 +41,7 @@ struct DatasetOptions {
   std::optional<std::optional<Duration>> rollup;            // An empty inner value is "none".
   std::optional<std::optional<Duration>> rollup_retention;  // As `retention`.
   std::optional<bool> trusts_disks;
+  std::optional<std::vector<std::string>> read_classes;
 };
 
 struct CreateDataset {
