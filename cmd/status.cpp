@@ -1,5 +1,6 @@
 #include "admin/credential_warnings.h"
 #include "admin/diagnosis.h"
+#include "admin/lag_ranking.h"
 #include "operator.h"
 #include "text/table.h"
 #include "text/time_text.h"
@@ -14,6 +15,7 @@ struct Options {
   OperatorOptions common;
   std::string dataset;
   bool all = false;
+  std::optional<std::string> why;
 };
 
 std::string list_of(const Nodes& nodes) {
@@ -135,7 +137,52 @@ std::string describe(const Diagnosis& diagnosis, bool all) {
   return text + "\n" + collectors.take();
 }
 
+std::string describe(const LagRanking& ranking, bool all) {
+  std::string text;
+  if (ranking.lags.all.samples > 0) {
+    text = fmt::format(
+        "In the last {}, the frontier of '{}' was within {} of the clock half of the time, within "
+        "{} "
+        "for 99%, and {} behind at worst.\n",
+        format_duration(ranking.span), printable(ranking.dataset),
+        describe_duration(lag_within(ranking.lags, 0.5)),
+        describe_duration(lag_within(ranking.lags, 0.99)),
+        describe_duration(ranking.lags.all.greatest));
+    if (ranking.watched < ranking.span * 9 / 10)
+      text += fmt::format("Only {} of that was watched.\n", describe_duration(ranking.watched));
+    if (ranking.rows.empty())
+      text += fmt::format("Nothing held it back by over {}.\n", format_duration(unheld_lag_max));
+  }
+  for (const GroupId group : ranking.unwatched) {
+    text += fmt::format(
+        "Nothing is known of {}: its nodes are down, have just started, or are of release 0.8.0.\n",
+        describe_group(group));
+  }
+  if (ranking.rows.empty()) return text;
+  Table table({"HELD BY", "KIND", "GROUP", "SHARE", "MEAN LAG", "WORST", "WHY"});
+  const std::size_t shown = all ? ranking.rows.size() : std::min(ranking.rows.size(), rows_max);
+  for (const LagRanking::Row& row : std::span(ranking.rows).first(shown)) {
+    table.add({printable(row.name), std::string(row.kind), std::to_string(raw(row.group)),
+               fmt::format("{:.1f}%", 100 * row.share), describe_duration(row.mean_lag),
+               describe_duration(row.greatest_lag), row.why});
+  }
+  text += "\n" + table.take();
+  if (shown < ranking.rows.size())
+    text += fmt::format("and {} more; --all lists them.\n", ranking.rows.size() - shown);
+  return text;
+}
+
+Result<> explain_lag(const Options& options) {
+  const Duration span = TRY(parse_lag_span(*options.why));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const CatalogPtr catalog = TRY(fetch_catalog(*admin));
+  const LagRanking ranking = TRY(rank_holders(*admin, *catalog, options.dataset, span));
+  options.common.print(to_json(ranking), describe(ranking, options.all));
+  return {};
+}
+
 Result<> run(const Options& options, bool names_a_dataset) {
+  if (options.why) return explain_lag(options);
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
   const Survey survey = TRY(take_survey(*admin));
   // A cluster with no dataset at all may not be ready yet.
@@ -154,12 +201,15 @@ Action define(CLI::App& app) {
   options->common.add_to(app);
   add_dataset_option(app, options->dataset);
   app.add_flag("--all", options->all, "List every group and node, however many there are");
+  app.add_option("--why", options->why,
+                 "Instead, rank who held the frontier back in the last D, of up to 1h")
+      ->type_name("D");
   return [options, &app] { return run(*options, app.count("--dataset") > 0); };
 }
 
 const Command command(Section::operate, "status",
                       "Health, and who is holding the frontier back and why",
-                      "freezeframe status --json", define);
+                      "freezeframe status --json\n  freezeframe status --why 5m", define);
 
 }  // namespace
 }  // namespace freezeframe::status_command

@@ -58,6 +58,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [A link of finite width](a-link-of-finite-width.md) | Why did one blip stall a narrow link for good? | Repeats kept it full. Now only a reported gap is sent again, and the window follows the acks. |
 | [One list of holds](one-list-of-holds.md) | What keeps a seal back? | The least of a list of holds, each with a reason, which `status` prints. |
 | [A calm turn](a-calm-turn.md) | What do a replica's policies, a pair and a crowd cost? | The policies cost little. A pair's cost was its look-ups, which now go by streak. A crowd's batches share one grid. |
+| [Waiting only for what can come](waiting-only-for-what-can-come.md) | Why did one dead PMU delay every picture? | All had one lateness. Now each has its own, a gap in a TCP stream is final, and a device may be away. |
+| [Who held the frontier](who-held-the-frontier.md) | How can `status` explain a stall that is over? | Batches name their hold, and replicas sample the lag and its holder. |
 | [Fewer turns](fewer-turns.md) | What does the batch between pictures cost? | 5 to 9% of the CPU. It is dropped only once acks queue, since it shortens the awaited batch. |
 | [Shares of the spool and buffer](shares-of-the-spool.md) | How does a stuck group spare the others? | Each group has a reserve, and may take four fifths of the common room that is left. |
 | [A time needs an independent clock](a-time-needs-an-independent-clock.md) | When is a record's time good? | When a clock that did not make it bears it out. Otherwise the record waits, or is marked. |

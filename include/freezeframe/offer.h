@@ -1,6 +1,7 @@
 // What goes into a gateway, and what comes back.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -68,6 +69,19 @@ struct SavedRuns {
   GroupId group{};
 };
 
+// What a source knows of the records that one of its sensors has yet to give. The seal waits only
+// for those that can still come. A record that belies this may be `late`, and no answer changes.
+struct Expectation {
+  // The longest wait for them, if that is less than the lateness of the sensor's class. Zero suits
+  // a sensor that is away.
+  std::optional<Duration> lateness;
+
+  // A rising sensor's records from this time on come in order, so a gap between two is final.
+  std::optional<SensorTime> in_order_from;
+
+  bool operator==(const Expectation&) const = default;
+};
+
 // Takes a source's records. Spans of a few hundred cost least.
 class Intake {
  public:
@@ -75,6 +89,10 @@ class Intake {
 
   virtual void offer(std::span<const Offer> offers) = 0;
   void offer(const Offer& one) { offer(std::span(&one, 1)); }
+
+  // It stands until the next for that sensor, which must have been taken on. Records that have been
+  // offered already, or that had arrived by this poll, are waited for as before.
+  virtual void expect(SensorId /*sensor*/, const Expectation& /*expectation*/) {}
 
   // Stop offering, and report a backlog. Records offered well past this point are `overloaded`.
   virtual bool full() const = 0;

@@ -5,7 +5,6 @@
 #include "admin/clock_report.h"
 #include "admin/losses_foreseen.h"
 #include "base/fail.h"
-#include "gateway/seal_holds.h"
 #include "group/timing.h"
 #include "text/time_text.h"
 
@@ -232,7 +231,7 @@ std::optional<Holdup> held_by_hold(const Survey& survey, const Group& group, con
     if (report.dataset != group.dataset || report.gateway != stream.owner) continue;
     for (const LaggardReport& laggard : report.laggards) {
       if (laggard.group != group.id) continue;
-      if (laggard.sensor == gateway::no_sensor) {
+      if (laggard.sensor == no_sensor) {
         return Holdup{
             .group = group.id,
             .kind = Kind::gateway,

@@ -51,13 +51,37 @@ struct QueueMaker : c37::StreamDecoder::Listener {
 }  // namespace
 
 Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration measuring_time)
-    : Heard(given.label()),
+    : Heard(given.label(), router),
       settings(std::move(given)),
       link(settings, host, *this),
-      router_(router),
       is_paired_(host.is_paired),
       measuring_time_(measuring_time) {
   link.on_former_host = [this](const std::string& former) { change_sender(former); };
+  link.on_frames_held = [this] { note_frame(); };
+  link.on_break = [this](Absence::Break kind) {
+    absence_.on_break(kind);
+    order_.on_break();
+  };
+  link.may_start = [this, &clock = host.clock] {
+    const bool may = absence_.may_ask(clock.now(), limits_for(period()));
+    tell();
+    return may;
+  };
+}
+
+void Device::tick(Uptime now, Instant read_through) {
+  link.tick(now);
+  note_read(read_through, period(), link.is_disconnected());
+}
+
+// A concentrator may send its present before its past, and datagrams may overtake each other.
+void Device::follow_order(std::optional<std::uint64_t> report, SensorTime time) {
+  if (report && locked && routes_.size() == 1 && link.is_a_stream()) {
+    order_.add(*report, time, last_delay, period());
+  } else {
+    order_.on_break();
+  }
+  if (std::exchange(in_order_from_, order_.from()) != in_order_from_) tell();
 }
 
 SensorSpec Device::spec_of(const c37::StreamConfig& told, std::size_t place) const {
@@ -94,6 +118,7 @@ PmuFacts Device::describe(std::size_t place) const {
 // A configuration that no frame follows makes no sensor.
 void Device::on_config(const c37::ConfigPtr& changed) {
   if (config && config->data_rate != changed->data_rate) missing.restart();
+  order_.on_break();
   config = changed;
   routed_ = false;
 }
@@ -156,6 +181,7 @@ void Device::find_routes() {
   leave_routes();
   routes_ = std::move(routes);
   routed_config_ = config;
+  tell();
 }
 
 void Device::leave_routes() {
@@ -183,15 +209,20 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
   const bool gathered =
       link.rested() && delay > usual_delay_ && delay < usual_delay_ + 2 * gathering_;
   const Instant arrival = gathered ? read_arrival - (delay - usual_delay_) : read_arrival;
+  ++frames;
+  last_arrival = router_.retimed(arrival);
+  last_delay = last_arrival - as_given;
+  std::optional<std::uint64_t> report;
+  if (config->data_rate != 0 && (when.flags & flag::leap_second) == 0)
+    report = report_number(when.time, config->data_rate);
+  note_frame();
+  follow_order(report, when.time);
   locked = true;
   read_pmus(*config, frame, when.flags, [&](std::size_t place, std::uint32_t flags) {
     locked = locked && (flags & flag::unlocked) == 0;
     const bool is_read = left_out.empty() || !left_out[place];
     return is_read ? router_.add(*routes_[place], {when.time, arrival, flags}) : nullptr;
   });
-  ++frames;
-  last_arrival = router_.retimed(arrival);
-  last_delay = last_arrival - as_given;
   scales.follow(config, frame, router_.retimed(read_arrival), delay);
   link.note_announcement(scales.is_announcing());
   // The seal cannot pass its later frames before this one is `lateness` old. So they may go unread
@@ -201,8 +232,7 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
   if (std::max<Duration>(config->period(), locked && !measuring_ ? gathering_ : 0s) <
       2 * Source::gathering_max)
     link.hurry();
-  if (config->data_rate != 0 && (when.flags & flag::leap_second) == 0)
-    missing.add(report_number(when.time, config->data_rate), last_delay, config->period());
+  if (report) missing.add(*report, last_delay, config->period());
   if (measuring_) [[unlikely]] {
     measurement.add(when.time, last_arrival, !locked);
     measuring_ = measurement.span() + 2 * config->period() < measuring_time_;
@@ -252,9 +282,11 @@ void Device::doubt_unconfirmed(const std::vector<std::size_t>& places, std::stri
             {{"device", label}, {"from", first}, {"to", last}, {"why", std::string(why)}});
 }
 
-Pace Device::take_pace() {
+Pace Device::take_pace(Duration default_lateness) {
   usual_delay_ = std::exchange(least_delay_, Duration::max());
   Pace pace{.delay = usual_delay_, .lateness = class_lateness};
+  if (own_lateness())
+    pace.lateness = std::min(*own_lateness(), class_lateness.value_or(default_lateness));
   if (usual_delay_ == Duration::max()) usual_delay_ = 0s;
   bool steady = !measuring_ && settings.clock == ClockKind::trusted;
   for (const RoutePtr& route : routes_) {
@@ -284,6 +316,8 @@ void Device::change_settings(DeviceSettings changed) {
 void Device::unlist() {
   listed = false;
   configs = {};
+  absence_ = {};
+  order_.on_break();
   link.close();
   missing.restart();
   leave_routes();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "devices/config_mark.h"
+#include "devices/frame_order.h"
 #include "devices/heard.h"
 #include "devices/link.h"
 #include "devices/misread_span.h"
@@ -21,6 +22,11 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
 
   Device(DeviceSettings given, LinkHost& host, Router& router, Duration measuring_time);
 
+  const Waits& waits() const override { return settings.waits; }
+
+  // As `Link::tick`. All that came by `read_through` has been read.
+  void tick(Uptime now, Instant read_through);
+
   void on_config(const c37::ConfigPtr& config) override;
   void on_data(const c37::Frame& frame, Instant arrival) override;
   void on_some_data(const c37::Frame& frame, Instant read_arrival,
@@ -34,7 +40,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   bool take_left(const Link::Sender& former, const std::deque<c37::HeldFrames::Held>& left);
 
   // Of its frames since the last call.
-  Pace take_pace();
+  Pace take_pace(Duration default_lateness);
   void gather_for(Duration span, Duration lateness);
 
   // Whether its frames are coming, and can be read.
@@ -92,11 +98,13 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   void doubt_former_config(const c37::Frame& frame);
   void doubt_unconfirmed(const std::vector<std::size_t>& places, std::string_view why);
   void note_marks(Instant arrival);
+  void follow_order(std::optional<std::uint64_t> report, SensorTime time);
+  Duration period() const { return config ? config->period() : 0s; }
   void find_routes();
   void leave_routes();
 
-  Router& router_;
   const bool is_paired_;
+  FrameOrder order_;
   Parting parting_ = Parting::no;
   std::uint64_t judgements_at_parting_ = 0;
   bool routed_ = false;           // Its routes are those of `config`.

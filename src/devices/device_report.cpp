@@ -13,6 +13,7 @@ void add_troubles(DeviceReport& report, const Heard& device, const std::string& 
     if (route->state == Route::State::refused) report.refusal = route->refusal;
     retired = retired && route->state == Route::State::retired;
   }
+  report.awaited = !device.is_away();
   if (!trouble.empty() && !retired) report.troubles.push_back(trouble);
   if (!device.too_slow.empty()) report.troubles.push_back(device.too_slow);
   if (!device.delays_others.empty()) report.troubles.push_back(device.delays_others);
@@ -121,6 +122,7 @@ void add_metrics(Metrics& metrics, const std::vector<DeviceReport>& devices) {
       metrics.counter(name, help, static_cast<double>(value), labels);
     };
     state("device_up", "Whether its frames are coming, and can be read", device.up);
+    state("device_awaited", "0 while it is away, and so delays no picture", device.awaited);
     state("device_refused", "Whether a setting or a name keeps a PMU of it from being recorded",
           !device.refusal.empty());
     state("device_receive_buffer_capped", "Whether net.core.rmem_max limits its socket",

@@ -9,6 +9,7 @@ namespace freezeframe::devices {
 struct DeviceReport {
   std::string device;
   bool up = false;
+  bool awaited = true;
   bool locked = false;
   bool buffer_capped = false;
   std::uint64_t frames = 0;

@@ -217,11 +217,12 @@ bool Feed::sweep(const Intake* intake) {
   host_.swept = std::max(host_.swept, std::min({sweep_began_, state_.bus.unread_from(),
                                                 std::exchange(host_.undated_from, end_of_time)}));
   state_.read_through = host_.swept - timing::gathering_max;
+  state_.bus.follow_relays(host_.swept);
   // A link that had nothing then was silent until then, however long this process has paused since.
   if (host_.sweep_began >= tick_at_) {
     tick_at_ = host_.sweep_began + timing::tick_period;
     for (const auto& device : state_.devices) {
-      if (device->listed) device->link.tick(host_.sweep_began);
+      if (device->listed) device->tick(host_.sweep_began, host_.swept);
     }
     state_.bus.tick(host_.swept);
   }
@@ -235,7 +236,7 @@ bool Feed::sweep(const Intake* intake) {
 void Feed::plan() {
   std::vector<Pace> paces;
   paces.reserve(state_.devices.size());
-  for (const auto& device : state_.devices) paces.push_back(device->take_pace());
+  for (const auto& device : state_.devices) paces.push_back(device->take_pace(state_.lateness));
   const std::vector<Duration> plan = plan_reads(paces, state_.lateness);
   for (std::size_t index = 0; index < plan.size(); ++index)
     state_.devices[index]->gather_for(plan[index], paces[index].lateness.value_or(state_.lateness));

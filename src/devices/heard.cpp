@@ -1,5 +1,8 @@
 #include "devices/heard.h"
 
+#include "devices/timing.h"
+#include "runtime/monitoring/log.h"
+
 namespace freezeframe::devices {
 namespace {
 
@@ -19,6 +22,33 @@ bool is_same(const SensorSpec& one, const SensorSpec& other) {
          one.sensor_class == other.sensor_class;
 }
 
-Heard::Heard(std::string name) : number(numbered++), label(std::move(name)) {}
+Heard::Heard(std::string name, Router& router)
+    : number(numbered++), label(std::move(name)), router_(router) {}
+
+void Heard::set_lateness(std::optional<Duration> own, Duration path) {
+  own_lateness_ = own;
+  path_ = path;
+  tell();
+}
+
+Absence::Limits Heard::limits_for(Duration period) const {
+  const Duration usual = std::max(timing::give_up_after, timing::give_up_after_periods * period);
+  // No setting makes a device away between two of its reports.
+  const Duration silence = std::max(waits().give_up_after.value_or(usual), period * 3 / 2);
+  return {period > 0s ? silence : Duration::max(), path_};
+}
+
+void Heard::note_read(Instant through, Duration period, bool is_disconnected) {
+  if (routes_.empty()) return void(absence_ = {});
+  absence_.on_read(through, is_disconnected, limits_for(period));
+  if (is_away() != was_away_) tell();
+}
+
+void Heard::tell() {
+  const Expectation expectation{is_away() ? 0s : own_lateness_, in_order_from_};
+  for (const RoutePtr& route : routes_) router_.tell(*route, expectation);
+  if (std::exchange(was_away_, is_away()) != is_away())
+    log_event(Level::info, is_away() ? "device_away" : "device_awaited", {{"device", label}});
+}
 
 }  // namespace freezeframe::devices

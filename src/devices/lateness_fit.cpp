@@ -85,6 +85,10 @@ void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
       path.label = device->label;
       path.sensor_class = class_of(*device, dataset, coming);
       path.recent = {};
+      path.is_relay = device->is_relay();
+      path.is_locked = device->locked;
+      if (std::exchange(path.given, device->waits().lateness) != path.given)
+        path.need = path.advised;
       awaits_a_device_ = awaits_a_device_ || !device->measured() || device->routes().empty();
       for (const RoutePtr& route : device->routes()) {
         routes.emplace_back(&path, route);
@@ -104,10 +108,13 @@ void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
     const Duration lately = advised_for(path.recent);
     if (path.is_steady && (2 * lately <= path.need || (path.recent + lately) / 2 > path.need))
       path.need = std::min(lately, path.advised);
+    if (path.given) path.need = *path.given;
+    if (path.recent <= dataset.lateness)
+      path.slowest_change = std::max(path.slowest_change, path.recent);
   }
   quickened_.clear();
   for (const auto& [path, route] : routes) {
-    if (path->sets_lateness() && path->need < path->advised)
+    if (path->sets_lateness() && !path->given && path->need < path->advised)
       quickened_.emplace_back(route, std::max(path->recent, path->need * 2 / 3));
   }
 }
@@ -144,11 +151,23 @@ Duration LatenessFit::least_need(const Dataset& dataset) const {
   return least;
 }
 
+// None is beneath a lateness that an operator has set, and none goes by a clock that may be wrong.
+std::optional<Duration> LatenessFit::own_lateness(const Path& path, const Dataset& dataset) {
+  if (path.given || path.sensor_class != default_class || dataset.lateness_pinned)
+    return path.given;
+  if (!path.is_locked) return std::nullopt;
+  if (path.is_relay) return std::max(timing::relay_lateness, 2 * path.slowest_change);
+  if (!path.is_steady) return std::nullopt;
+  return std::max(path.need, advised_for(path.recent));
+}
+
 void LatenessFit::report(const Dataset& dataset) {
   struct Findings {
     std::string too_slow;
     std::string delays_others;
     std::optional<Duration> class_lateness;
+    std::optional<Duration> own_lateness;
+    Duration path{};
   };
   std::map<std::uint64_t, Findings> all;
   const Duration least = least_need(dataset);
@@ -158,9 +177,17 @@ void LatenessFit::report(const Dataset& dataset) {
     const Duration lateness = lateness_of(dataset, path.sensor_class);
     Findings& findings = all[number];
     if (!is_default) findings.class_lateness = lateness;
+    findings.own_lateness = own_lateness(path, dataset);
+    findings.path = std::min(path.need, path.advised);
+    if (!is_default || dataset.lateness_pinned) findings.path = std::min(findings.path, lateness);
     if (path.is_wild) continue;
     const Duration delay = path.need < path.advised ? path.recent : path.greatest;
-    if (delay > lateness && (!is_default || dataset.lateness_pinned)) {
+    if (path.given && path.greatest > *path.given) {
+      findings.too_slow = fmt::format(
+          "{}, but its `lateness` is {}, so its records go to the late log: raise that, or remove "
+          "it",
+          describe_slowness(path.greatest), format_duration(*path.given));
+    } else if (delay > lateness && (!is_default || dataset.lateness_pinned)) {
       findings.too_slow = fmt::format(
           "{0}, but an operator set the lateness of '{1}' to {2}, so its records go to the late "
           "log: run `freezeframe dataset set {3}{4} --lateness {5}`. Or, so that it delays no "
@@ -189,6 +216,7 @@ void LatenessFit::report(const Dataset& dataset) {
       device->too_slow = std::move(findings.too_slow);
       device->delays_others = std::move(findings.delays_others);
       device->class_lateness = findings.class_lateness;
+      device->set_lateness(findings.own_lateness, findings.path);
     }
   });
 }

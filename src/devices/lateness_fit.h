@@ -1,5 +1,5 @@
 // Fits the lateness of the default class to a gateway's devices, up and down, and says which of
-// them are too slow for their class, or belong in a slower one.
+// them are too slow for their class, or belong in a slower one. It also gives each its own.
 #pragma once
 
 #include "admin/admin.h"
@@ -44,12 +44,17 @@ class LatenessFit {
     Duration advised{};        // By its first second.
     Duration need{};           // That, or less while its path is much quicker.
     bool was_called_slow = false;
+    bool is_relay = false;
+    bool is_locked = false;
+    Duration slowest_change{};      // Of a relay, among those that its class would have taken.
+    std::optional<Duration> given;  // By the operator.
 
     bool sets_lateness() const { return sensor_class == default_class && !is_wild; }
   };
 
   void look(const Dataset& dataset, const Coming& coming);
   void take(Path& path, const Measurement& measurement, const Dataset& dataset) const;
+  static std::optional<Duration> own_lateness(const Path& path, const Dataset& dataset);
   void report(const Dataset& dataset);
   Duration least_need(const Dataset& dataset) const;
 

@@ -5,6 +5,7 @@
 #include <queue>
 #include <set>
 
+#include "devices/absence.h"
 #include "devices/arrival_clock.h"
 #include "devices/datagrams.h"
 #include "devices/packet_stamps.h"
@@ -163,6 +164,16 @@ class Link {
   // Is told when the last run's host turns out to send too, and should call `change_sender`.
   std::function<void(const std::string& host)> on_former_host;
 
+  // These must be set too. They are told when frames begin to wait for a configuration, and when a
+  // connection ends; and asked, until it agrees, before a new connection's data is started.
+  std::function<void()> on_frames_held;
+  std::function<void(Absence::Break)> on_break;
+  std::function<bool()> may_start;
+
+  // Whether its data comes by TCP; and whether it does, and there is no connection.
+  bool is_a_stream() const { return settings_.address && !settings_.udp && !settings_.listen; }
+  bool is_disconnected() const { return is_a_stream() && !connected_; }
+
  private:
   std::unique_ptr<c37::StreamDecoder> make_decoder();
   void replace_decoder();
@@ -183,7 +194,8 @@ class Link {
   void on_connected();
   void on_readable();
   void rest_or_watch();
-  void hang_up(std::string why);
+  bool is_idle() const;
+  void hang_up(std::string why, Absence::Break kind = Absence::Break::lost);
   void close_tcp();
   void close_udp();
   void close_sockets();

@@ -105,12 +105,18 @@ void Router::suspend(const RoutePtr& route) {
   news_ = true;
 }
 
+void Router::tell(Route& route, const Expectation& expectation) {
+  if (std::exchange(route.expected, expectation) != expectation)
+    any_untold_ = route.is_untold = true;
+}
+
 void Router::admit(Route& route, SensorId sensor, bool counted) {
   if (route.state == Route::State::admitted) return;
   route.state = Route::State::admitted;
   route.sensor = sensor;
   route.counted = counted;
   route.refusal.clear();
+  any_untold_ = route.is_untold = true;
   admitted_.insert(source_of(route.pmu));
   borrowed_times_.on_admission();
   if (!route.queue.empty()) draining_.push_back(&route);
@@ -239,7 +245,15 @@ std::uint8_t* Router::enqueue(Route& route, const Reading& reading) {
   return reading.append_to(route.queue, route.values_size);
 }
 
+// A route that has ended may share its sensor with a current one.
 void Router::flush() {
+  if (intake_ != nullptr && std::exchange(any_untold_, false)) {
+    for (const RoutePtr& route : routes_) {
+      if (std::exchange(route->is_untold, false) && route->current &&
+          route->state == Route::State::admitted)
+        intake_->expect(route->sensor, route->expected);
+    }
+  }
   if (!offers_.empty()) intake_->offer(offers_);
   offers_.clear();
   used_ = 0;

@@ -84,6 +84,8 @@ struct Route {
   std::size_t stored = 0;  // And those before this are on disk.
   std::optional<Hearsay> hearsay;
 
+  Expectation expected;
+  bool is_untold = false;  // The gateway lacks that.
   RecentDelay delay;
   RouteLosses& losses;
   const PmuFacts pmu;
@@ -109,6 +111,9 @@ class Router {
 
   // Those that no device sends any more, and on which nothing waits.
   void remove_spent_routes();
+
+  // The gateway is told before any further record is offered.
+  void tell(Route& route, const Expectation& expectation);
 
   // These are about to be admitted, and their sensors may be taken on already.
   void expect(std::vector<RoutePtr> routes) { expected_ = std::move(routes); }
@@ -181,6 +186,7 @@ class Router {
   std::size_t queued_bytes_ = 0;
   std::size_t queued_bytes_max_;
   bool news_ = false;
+  bool any_untold_ = false;
   Duration held_up_for_{};
   SensorTime held_up_until_ = SensorTime::min();
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "devices/timing.h"
 #include "formats/characters.h"
 #include "formats/iec61850/sample_rate.h"
 #include "runtime/cluster/toml_fields.h"
@@ -38,6 +39,24 @@ Result<Duration> parse_span(std::string_view text) {
   const Duration span = TRY(parse_duration(text));
   if (span.count() < 0) return fail(ErrorCode::invalid, "'{}' is below zero", text);
   return span;
+}
+
+Result<Duration> parse_lateness(std::string_view text) {
+  const Duration span = TRY(parse_duration(text));
+  if (span >= 1ms && span <= 24h) return span;
+  return fail(ErrorCode::invalid, R"("lateness" is from "1ms" to "24h")");
+}
+
+Result<Duration> parse_give_up_after(std::string_view text) {
+  Result<Duration> span = text == "never" ? Duration::max() : parse_duration(text);
+  if (span && *span >= timing::give_up_after_min) return span;
+  return fail(ErrorCode::invalid, R"("give_up_after" is "never", or "{}" or more)",
+              format_duration(timing::give_up_after_min));
+}
+
+Result<Waits> parse_waits(const toml::table& table) {
+  return Waits{TRY(parsed<Duration>(table, "lateness", parse_lateness)),
+               TRY(parsed<Duration>(table, "give_up_after", parse_give_up_after))};
 }
 
 Result<Address> parse_host(const std::string& text) {
@@ -117,9 +136,9 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   if (!entry.is_table())
     return fail_at(entry.source(), "a device is an address in quotes, or a table");
   const toml::table& table = *entry.as_table();
-  TRY(check_keys(table,
-                 {"address", "listen", "from", "interface", "id", "cfg", "name", "encoding", "tags",
-                  "clock", "path_delay", "formerly", "class", "protocol", "cfg_every"}));
+  TRY(check_keys(table, {"address", "listen", "from", "interface", "id", "cfg", "name", "encoding",
+                         "tags", "clock", "path_delay", "formerly", "class", "protocol",
+                         "cfg_every", "lateness", "give_up_after"}));
   DeviceSettings device =
       TRY(parsed<DeviceSettings>(table, "address", parse_device)).value_or(DeviceSettings());
   device.listen = TRY(parsed<Address>(
@@ -142,7 +161,6 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   if (frame != 2 && frame != 3) return fail_at(table.get("cfg")->source(), R"("cfg" is 2 or 3)");
   if (table.contains("cfg")) device.asks_for = frame == 3 ? Asking::config3 : Asking::config2;
   if (const auto every = TRY(parsed<Duration>(table, "cfg_every", parse_span))) {
-    using namespace std::chrono_literals;
     const toml::source_region& place = table.get("cfg_every")->source();
     if (!device.address) return fail_at(place, R"(only a device with an "address" can be asked)");
     if (*every != 0s && (*every < 1s || *every > 24h))
@@ -155,6 +173,7 @@ Result<DeviceSettings> parse_entry(const toml::node& entry, const std::string& i
   device.sensor_class = TRY(field<std::string>(table, "class", ""));
   device.clock = TRY(parsed<ClockKind>(table, "clock", parse_clock)).value_or(ClockKind::trusted);
   device.path_delay = TRY(parsed<Duration>(table, "path_delay", parse_span));
+  device.waits = TRY(parse_waits(table));
   device.formerly = TRY(field<std::string>(table, "formerly", ""));
   if (const Result<DeviceSettings> former = parse_device(device.formerly))
     device.formerly = former->label();
@@ -211,7 +230,7 @@ Result<TapSettings> parse_tap(const toml::table& table, const std::string& inter
   if (protocol != name_of(sv) && protocol != name_of(goose))
     return fail_at(table.get("protocol")->source(), R"(a protocol is "c37118", "sv" or "goose")");
   TRY(check_keys(table, {"protocol", "interface", "scl", "streams", "rate", "nominal_hz", "name",
-                         "tags", "path_delay", "class"}));
+                         "tags", "path_delay", "class", "lateness", "give_up_after"}));
   TapSettings tap{protocol == name_of(sv) ? sv : goose};
   tap.interface = TRY(field<std::string>(table, "interface", interface));
   if (tap.interface.empty())
@@ -221,6 +240,11 @@ Result<TapSettings> parse_tap(const toml::table& table, const std::string& inter
   tap.tags = TRY(parse_tags(table));
   tap.sensor_class = TRY(field<std::string>(table, "class", ""));
   tap.path_delay = TRY(parsed<Duration>(table, "path_delay", parse_span));
+  tap.waits = TRY(parse_waits(table));
+  if (tap.protocol == goose && tap.waits.give_up_after) {
+    return fail_at(table.get("give_up_after")->source(),
+                   R"(a relay may report at any moment, so it is never away: set its "lateness")");
+  }
   return tap;
 }
 
@@ -295,7 +319,7 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
                                        bool standby) {
   const toml::table top = TRY(toml_fields::parse_table(text, path));
   TRY(check_keys(top, {"devices", "dataset", "slot", "standby", "metrics", "correction_max",
-                       "interface", "spool", "spool_bytes", "fixed_rates"}));
+                       "interface", "spool", "spool_bytes", "fixed_rates", "give_up_after"}));
   GatewaySettings settings;
   settings.dataset = TRY(field<std::string>(top, "dataset", ""));
   settings.standby = TRY(field<bool>(top, "standby", false)) || standby;
@@ -320,6 +344,13 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
     if (const Result<> added = add_entry(settings, (*list)[place], interface, labels, files);
         !added)
       settings.bad_devices.push_back({fmt::format("entry {}", place + 1), added.error().message});
+  }
+  if (const auto usual = TRY(parse_waits(top)).give_up_after) {
+    const auto fill = [&](Waits& waits) {
+      waits.give_up_after = waits.give_up_after.value_or(*usual);
+    };
+    for (DeviceSettings& device : settings.devices) fill(device.waits);
+    for (TapSettings& tap : settings.taps) fill(tap.waits);
   }
   if (labels.empty()) return fail(ErrorCode::invalid, "{}", settings.bad_devices.front().why);
   // A restart must find its former self, and two gateways must not meet by chance. A file's name

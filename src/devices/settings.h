@@ -15,6 +15,12 @@ namespace iec61850 = formats::iec61850;
 // Only a CFG-3 has the scales of analogs and floats, but the standard lets a device lack it.
 enum class Asking { both, config2, config3 };
 
+// What the operator has said of how long the seal waits for a device.
+struct Waits {
+  std::optional<Duration> lateness;
+  std::optional<Duration> give_up_after;  // `Duration::max()` is never.
+};
+
 struct DeviceSettings {
   std::optional<Address> address;   // Where commands go. Empty if the device sends unasked.
   bool udp = false;                 // Commands go by UDP, not TCP.
@@ -34,6 +40,7 @@ struct DeviceSettings {
   std::optional<Duration> path_delay;
   std::string formerly;      // Its label before a move to both another address and another gateway.
   std::string sensor_class;  // As in a SensorSpec.
+  Waits waits;
 
   bool hears_any_host() const { return !address && !from; }
 
@@ -56,6 +63,7 @@ struct TapSettings {
   std::vector<Tag> tags;
   std::optional<Duration> path_delay;
   std::string sensor_class;
+  Waits waits;
 
   std::string label() const;  // Such as "sv://eth1".
 };

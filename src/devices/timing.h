@@ -6,6 +6,16 @@
 
 namespace freezeframe::devices::timing {
 
+// --- absence.cpp
+
+// By default a device is away after the longer of these.
+constexpr Duration give_up_after = 1s;
+constexpr int give_up_after_periods = 3;
+constexpr Duration give_up_after_min = 20ms;
+
+// A longer step between two reads is a pause of the gateway, in which the device may have sent.
+constexpr Duration silence_step_max = 50ms;
+
 // --- admission.cpp
 
 constexpr Duration retry_admission_after = directory::timing::brief_wait;
@@ -121,6 +131,11 @@ constexpr Duration stop_awaited = 5s;
 
 // The next run can then tell to within this long which frames no configuration had followed.
 constexpr Duration store_unconfirmed_every = 1min;
+
+// --- lateness_fit.cpp
+
+// A relay on the station's bus is heard within a few milliseconds, and a trip comes in a burst.
+constexpr Duration relay_lateness = 20ms;
 
 // --- link.cpp
 

@@ -287,6 +287,11 @@ void Core::offer(std::span<const Offer> offers) {
   if (witness != offers.rend()) hear(*witness);
 }
 
+void Core::expect(SensorId sensor, const Expectation& expectation) {
+  if (const Place* place = place_of(sensor))
+    place->writer->sensors().expect(place->index, expectation);
+}
+
 void Core::take_or_shed(std::span<const Offer> offers) {
   if (!shedder_.sheds_any()) [[likely]]
     return take(offers);

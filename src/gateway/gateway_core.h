@@ -57,6 +57,7 @@ class Core final : public Machine, private Intake {
   void add_source(CallersQueue& queue);
   void remove_source(Source& source);
   void offer(std::span<const Offer> offers, Now now);
+  void expect(SensorId sensor, const Expectation& expectation) override;
   bool full() const override;
 
   void start_keys_at(Now now) { context_.keys.start_again(now); }

@@ -5,10 +5,11 @@
 #include <array>
 #include <bit>
 
-#include "base/host.h"
+#include "wire/lag_report.h"
 
 namespace freezeframe::gateway {
 
+// Batches carry these numbers, for `status --why`.
 enum class HoldReason : std::uint8_t {
   // These stand until they are released, or until their deadlines.
   unconfirmed_clock,
@@ -37,8 +38,8 @@ enum class HoldReason : std::uint8_t {
   clock,
 };
 
-// In a hold, and so in a LaggardReport: the gateway as a whole is the subject.
-constexpr SensorId no_sensor{UINT32_MAX};
+// It follows the name of the hold's sensor, or else of the gateway.
+std::string_view describe(HoldReason reason);
 
 struct SealHold {
   HoldReason reason = HoldReason::clock;

@@ -246,6 +246,7 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
     const Refused refused{append->batch.stream, too_old_error("writer")};
     return host_.network.send(from, {group_, GroupMessage(refused), life_});
   }
+  if (const auto* append = std::get_if<Append>(&message)) lag_.on_append(*append, now.steady);
   if (auto* amend = std::get_if<Amend>(&message); amend != nullptr && amend->trust_disks) {
     // I9. The directory would go on saying that the group is on its old nodes.
     if (!amend->is_noted && host_.has_directory && group_ != directory_group)
@@ -413,6 +414,7 @@ Uptime HostedGroup::run_parts(Now now) {
     parts_->history->set_others_stable(parts_->replica.state().listing.last().others_stable);
   parts_->moves.on_turn(now);
   parts_->speed.on_turn(parts_->replica.frontier(), now.steady);
+  lag_.on_turn(parts_->replica.state(), parts_->replica.frontier(), now);
   const protocol::GroupClock& clock = parts_->replica.clock();
   if (phase_ == Phase::running && clock.ceiling() && parts_->history->room() != Store::Room::none)
     parts_->ceiling.keep(*clock.ceiling(), now.steady);

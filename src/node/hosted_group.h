@@ -3,6 +3,7 @@
 #pragma once
 
 #include "group/replica.h"
+#include "node/lag_log.h"
 #include "node/node.h"
 #include "node/rest.h"
 
@@ -47,6 +48,8 @@ class HostedGroup final : private Store::Listener {
   void answer_canvass(GroupId group, CanvassAnswer& answer) const;
 
   ReplicaStatus status(Now now) const;
+
+  const LagLog& lag() const { return lag_; }
 
   bool is_dropped() const { return dropped_; }
 
@@ -118,6 +121,7 @@ class HostedGroup final : private Store::Listener {
   bool dropped_;
   NotifyingWorkers workers_;
   Rest rest_;
+  LagLog lag_;
   bool synced_ = false;              // Since the last turn.
   bool noted_ = false;               // The crash note has all that is synced.
   Uptime note_again_at_ = long_ago;  // Set while there is no room for it.

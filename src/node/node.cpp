@@ -124,6 +124,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
   const bool wants_status = is_one_of<Create, Amend, AskStatus, Drop>(message) &&
                             (ask == nullptr || ask->moved_to.empty());
   const Nonce canvass = ask != nullptr ? ask->canvass : Nonce{};
+  const Duration lag_over = ask != nullptr ? ask->lag_over : 0ns;
   const bool with_moves = ask != nullptr && ask->wants_moves && is_node(from);
   HostedGroup* hosted = find(group);
   if (hosted != nullptr) schedule_.notify(group);
@@ -133,7 +134,7 @@ void Node::on_group_message(Peer from, Message&& whole, Now now) {
     }
     hosted->on_group_message(from, std::move(message), now);
   }
-  if (wants_status) send_status(from, group, canvass, with_moves, now);
+  if (wants_status) send_status(from, group, canvass, with_moves, lag_over, now);
 }
 
 void Node::on_placement(Peer from, AskStatus&& told) {
@@ -157,11 +158,13 @@ void Node::on_placement(Peer from, AskStatus&& told) {
   }
 }
 
-void Node::send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, Now now) {
+void Node::send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, Duration lag_over,
+                       Now now) {
   HostedGroup* hosted = find(group);
   ReplicaStatus status = hosted != nullptr ? hosted->status(now) : ReplicaStatus{};
   status.version = release_version();
   if (!is_node(to)) status.listed.reset();
+  if (hosted != nullptr && lag_over > 0ns) status.lag = hosted->lag().report(lag_over, now.steady);
   if (with_moves && hosted != nullptr && is_verified(status)) {
     status.moves.emplace();
     for (const MovedSensor& move : hosted->history()->moves(beginning_of_time, end_of_time))
@@ -201,6 +204,16 @@ void Node::look_for_congestion(HostedGroup& hosted, Peer from, const Append& app
   for (const auto& [id, other] : schedule_.active()) {
     if (protocol::Replica* replica = other->replica()) replica->on_congestion(*congestion, now);
   }
+}
+
+std::map<GroupId, LagHistogram> Node::lags() const {
+  std::map<GroupId, LagHistogram> lags;
+  for (const auto& [id, group] : groups_) {
+    if (const LagHistogram& all = group->lag().since_start();
+        all.all.samples > 0 && !group->is_dropped())
+      lags[id] = all;
+  }
+  return lags;
 }
 
 void Node::on_disconnect(Peer peer, Now now) {

@@ -53,7 +53,10 @@ class Node final : public Machine {
   // For metrics and logs.
   std::map<GroupId, ReplicaStatus> status(Now now) const;
 
-  // The same but for finished archives that are well, which may be thousands.
+  // Of each live group, since this node started.
+  std::map<GroupId, LagHistogram> lags() const;
+
+  // The same as `status` but for finished archives that are well, which may be thousands.
   std::map<GroupId, ReplicaStatus> notable_status(Now now) const;
 
   // It started on an empty disk, and may lack replicas that it will hear of.
@@ -80,7 +83,8 @@ class Node final : public Machine {
  private:
   void on_group_message(Peer from, Message&& whole, Now now);
   void add_missing(std::map<GroupId, ReplicaStatus>& statuses, std::size_t count_max) const;
-  void send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, Now now);
+  void send_status(Peer to, GroupId group, Nonce canvass, bool with_moves, Duration lag_over,
+                   Now now);
   void on_placement(Peer from, AskStatus&& told);
   void host(GroupId group, bool dropped, Now now);
   void look_for_congestion(HostedGroup& hosted, Peer from, const Append& append, Now now);

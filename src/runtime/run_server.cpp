@@ -121,6 +121,7 @@ void monitor(EventLoop& loop, Node& node, const Hooks& hooks) {
   loop.monitor({.metrics =
                     [&](Metrics& metrics) {
                       add_node_metrics(metrics, node.status(loop.now()));
+                      add_lag_metrics(metrics, node.lags());
                       add_spread_metrics(metrics, node.crowded_groups(), node.survival());
                       if (hooks.metrics) hooks.metrics(metrics);
                     },

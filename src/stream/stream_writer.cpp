@@ -195,7 +195,8 @@ Append StreamWriter::wrap(Batch batch, Now now) const {
           .takes_only_own = true,
           .sealed_ahead = sealed_ahead_,
           .ack_can_wait = ack_can_wait,
-          .rest = rest_};
+          .rest = rest_,
+          .holder = holder_};
 }
 
 // A replica takes a while to get round hundreds of writers, and their polls would add to that.

@@ -151,6 +151,7 @@ class StreamWriter {
 
   // Likewise, as in `Append::rest`.
   void set_rest(Duration rest) { rest_ = rest; }
+  void set_holder(SealHolder holder) { holder_ = holder; }
 
   // Closes the stream once every batch is acked. Send nothing more.
   void finish() { finishing_ = true; }
@@ -236,6 +237,7 @@ class StreamWriter {
   Uptime ack_wanted_at_ = long_ago;
   std::uint64_t last_unhurried_ = 0;
   Duration rest_{};
+  SealHolder holder_;
   bool sealed_ahead_ = false;
   bool finishing_ = false;
   bool finish_asked_ = false;

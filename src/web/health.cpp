@@ -3,6 +3,7 @@
 
 #include "admin/credential_warnings.h"
 #include "admin/diagnosis.h"
+#include "admin/lag_ranking.h"
 #include "runtime/clock.h"
 #include "runtime/security/tls.h"
 #include "text/json_line.h"
@@ -62,7 +63,12 @@ Result<> serve_guests_status(Call& call, const Guest& guest) {
 Result<> serve_status(Call& call) {
   if (call.guest) return serve_guests_status(call, *call.guest);
   const std::string dataset = call.take_dataset();
+  const std::optional<std::string> why = call.query.take("why");
   TRY(call.query.finish());
+  if (why) {
+    const Duration span = TRY(parse_lag_span(*why));
+    return call.response.write(json_line(to_json(TRY(call.site.rank_holders(dataset, span)))));
+  }
   const std::shared_ptr<const Survey> survey = TRY(call.site.recent_survey());
   Diagnosis diagnosis = TRY(diagnose(*survey, dataset));
   const ClusterFile cluster = TRY(read_cluster_file(call.site.cluster_file()));

@@ -87,6 +87,13 @@ Result<Extent> Site::extent_of(const std::string& dataset) {
   return extent;
 }
 
+// Only one question is with the nodes at a time, however many consoles are open.
+Result<LagRanking> Site::rank_holders(const std::string& dataset, Duration span) {
+  const std::shared_ptr<const Survey> survey = TRY(recent_survey());
+  const std::scoped_lock lock(survey_mutex_);
+  return freezeframe::rank_holders(*admin_, *survey->catalog, dataset, span);
+}
+
 Result<std::shared_ptr<const Survey>> Site::recent_survey() {
   const std::scoped_lock lock(survey_mutex_);
   if (steady_now() >= survey_due_) {

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "admin/lag_ranking.h"
 #include "admin/survey.h"
 #include "freezeframe/extent.h"
 #include "web/allowance.h"
@@ -34,6 +35,7 @@ class Site {
   void forget_reader(const std::string& dataset);
   Result<Extent> extent_of(const std::string& dataset);
   Result<std::shared_ptr<const Survey>> recent_survey();
+  Result<LagRanking> rank_holders(const std::string& dataset, Duration span);
 
   // Any read may hold a picture of its sensors, and a subscription at this rate holds several.
   Result<Allowance::Share> room_for(const std::string& guest, Reader& reader,

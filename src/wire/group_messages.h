@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "wire/epoch.h"
+#include "wire/lag_report.h"
 #include "wire/listed.h"
 
 namespace freezeframe {
@@ -63,6 +64,7 @@ struct Append {
   bool ack_can_wait = false;    // That of a later batch will do.
   // Unless an instant is awaited, the next batch may be so much later than usual.
   Duration rest{};
+  SealHolder holder;
 };
 
 // Asks for the replica's row, or for a Committed if it has a later term or the stream is closed.
@@ -382,6 +384,7 @@ struct AskStatus {
   bool wants_moves = false;
   // E7. From the directory's writer, to a newcomer: the replica that it replaces may yet return.
   Duration history_can_wait{};
+  Duration lag_over{};  // Unless it is zero, the answer has the `lag` of so long a span.
 };
 
 // To the directory's writer, from a replica that has met an id which it was not told of (D1), or
@@ -484,6 +487,7 @@ struct ReplicaStatus {
   // them that were for most of the last minute.
   Nodes lagging;
   Nodes limping;
+  std::optional<LagReport> lag;
 };
 
 using GroupMessage =

@@ -310,7 +310,9 @@ VECTORISED Elapsed Feed::draw_paths(Departures& __restrict departures) const {
   if (script != nullptr) record.arrival = script->release(record.arrival);
   const bool held_past_the_end =
       script != nullptr && record.arrival > sensor.latest_arrival(until_);
-  if (held_past_the_end || (has_mishap && record.hops == 0 && sensor.lost(record.number))) {
+  const bool is_unsent = (has_mishap && sensor.lost(record.number)) ||
+                         (script != nullptr && script->is_silent(record.taken));
+  if (held_past_the_end || (is_unsent && record.hops == 0)) {
     place(record, lost_.emplace_back());
   } else if (record.arrival >= from_) {
     next_in_flight_ = std::min(next_in_flight_, record.arrival);

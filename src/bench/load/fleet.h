@@ -65,6 +65,7 @@ class alignas(64) SimulatedSensor {
   Duration delay() const { return delay_; }
   bool always_locked() const { return kind().locked && script() == nullptr; }
   bool is_scripted() const { return script() != nullptr; }
+  bool has_silence() const { return script() != nullptr && script()->has_silence(); }
   bool times_rise() const { return script() == nullptr || !script()->clock_steps_back(); }
   bool evenly_spaced() const {
     return kind().timing != Cadence::poisson && hops_ == nullptr && script() == nullptr;

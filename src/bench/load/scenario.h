@@ -120,6 +120,7 @@ enum class Fault : std::uint8_t {
   clock_unlock,
   burst,
   hold,
+  silence,
 };
 
 std::string_view name_of(Fault fault);

@@ -21,7 +21,7 @@ namespace {
 constexpr auto fault_names = std::to_array<std::string_view>(
     {"pause", "stutter", "kill", "power_loss", "wipe", "old_disk", "corrupt", "slow_disk",
      "disk_full", "slow_link", "narrow_link", "cut", "replace", "add_group", "clock_step",
-     "clock_unlock", "burst", "hold"});
+     "clock_unlock", "burst", "hold", "silence"});
 constexpr auto target_names =
     std::to_array<std::string_view>({"replica", "group", "rack", "gateway", "all", "collector"});
 
@@ -237,8 +237,8 @@ void read_readers(Keys& keys, ReaderClass& kind) {
 
 void read_target(Keys& keys, Event& event) {
   const Fault fault = event.fault;
-  const bool needs_sensors =
-      fault == Fault::clock_unlock || fault == Fault::burst || fault == Fault::hold;
+  const bool needs_sensors = fault == Fault::clock_unlock || fault == Fault::burst ||
+                             fault == Fault::hold || fault == Fault::silence;
   const bool needs_replicas =
       (fault >= Fault::wipe && fault <= Fault::disk_full) || fault == Fault::replace;
   std::string target = needs_sensors ? "*" : "replica";

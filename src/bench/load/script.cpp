@@ -15,6 +15,8 @@ Duration times(Duration span, double factor) {
 void Script::Phase::add(const Event& event, const Occurrence& occurrence) {
   if (event.fault == Fault::burst) pace *= event.factor;
   if (event.fault == Fault::hold) held_until = std::max(held_until, occurrence.until);
+  if (event.fault == Fault::silence)
+    silence = {std::min(silence.from, occurrence.from), std::max(silence.until, occurrence.until)};
   if (event.fault == Fault::clock_step) clock_error += event.by;
   if (event.fault == Fault::clock_unlock) {
     unlocked = true;
@@ -53,6 +55,7 @@ void Script::follow_with(Phase next) {
   next.unhurried_start = last.unhurried_start + times(next.start - last.start, last.pace);
   const Duration step = next.clock_error - last.clock_error_at(next.start);
   clock_steps_back_ |= step < -rounding;
+  has_silence_ |= next.silence.from != forever;
   phases_.push_back(next);
 }
 

@@ -25,6 +25,15 @@ class Script {
   // Whatever would have arrived before this has arrived by `time`, and some of the rest is held.
   Elapsed held_since(Elapsed time) const;
 
+  // The span in which it sends nothing. It is empty if it sends at that time.
+  struct Silence {
+    Elapsed from = forever;
+    Elapsed until{};
+  };
+  Silence silence_at(Elapsed time) const { return phase_at(time).silence; }
+  bool is_silent(Elapsed time) const { return silence_at(time).from <= time; }
+  bool has_silence() const { return has_silence_; }
+
   bool clock_steps_back() const { return clock_steps_back_; }
 
  private:
@@ -37,6 +46,7 @@ class Script {
     double drift = 0;
     bool unlocked = false;
     Elapsed held_until{};
+    Silence silence;
 
     void add(const Event& event, const Occurrence& occurrence);
     Duration clock_error_at(Elapsed time) const;
@@ -47,6 +57,7 @@ class Script {
 
   std::vector<Phase> phases_{1};
   bool clock_steps_back_ = false;
+  bool has_silence_ = false;
 };
 
 }  // namespace freezeframe::bench

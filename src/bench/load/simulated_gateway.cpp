@@ -8,6 +8,7 @@
 #include "base/vectorised.h"
 #include "bench/check/downtime.h"
 #include "bench/check/outages.h"
+#include "devices/timing.h"
 
 namespace freezeframe::bench {
 namespace {
@@ -127,6 +128,8 @@ Result<std::unique_ptr<SimulatedGateway>> SimulatedGateway::open(
   std::vector<SensorId> own;
   for (const SensorIndex sensor : fleet.sensors_of(index)) {
     own.push_back(ids[sensor]);
+    if (fleet[sensor].has_silence() && fleet[sensor].hops().empty())
+      self->silenced_.emplace_back(sensor, false);
     self->values_size_max_ = std::max(self->values_size_max_, fleet[sensor].kind().values_size());
   }
   TRY(self->gateway_->adopt(own));
@@ -157,6 +160,7 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   const Elapsed elapsed = true_time_of(now) - start_->origin();
   if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
 
+  tell_of_absences(elapsed, intake);
   SampledCpu::Stretch stretch(offering_cpu_);
   feed_->take(elapsed, [&](std::span<const Arrival> arrived) {
     for (std::size_t made = 0; made < arrived.size();) made = make_offers(arrived, made, elapsed);
@@ -172,6 +176,21 @@ Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   }
   const Elapsed wake_up = (next + wake_up_step - 1ns) / wake_up_step * wake_up_step;
   return {.due = now + (wake_up - elapsed)};
+}
+
+// As `gateway` does with a device that falls silent, and later reconnects.
+void SimulatedGateway::tell_of_absences(Elapsed now, Intake& intake) {
+  for (auto& [index, was_away] : silenced_) {
+    const SensorClass& kind = fleet_[index].kind();
+    const auto [from, until] = fleet_[index].cohort().script->silence_at(now);
+    const Duration patience = std::max(
+        devices::timing::give_up_after,
+        std::chrono::ceil<Duration>(devices::timing::give_up_after_periods / kind.rate * 1s));
+    const bool is_away =
+        now - from >= patience && until - now > fleet_.scenario().lateness_of(kind);
+    if (std::exchange(was_away, is_away) != is_away)
+      intake.expect(ids_.all()[index], {is_away ? std::optional<Duration>(0s) : std::nullopt});
+  }
 }
 
 // From `first` on, for as long as the sensors are of one cohort. Returns where that ends.

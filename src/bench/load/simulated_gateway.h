@@ -63,6 +63,7 @@ class SimulatedGateway : private Source {
   Progress poll(Instant now, Intake& intake) override;
   std::size_t make_offers(std::span<const Arrival> arrived, std::size_t first, Elapsed now);
   std::span<const Token> causes_of(const Arrival& record, Token& room) const;
+  void tell_of_absences(Elapsed now, Intake& intake);
   void note_lost(std::span<const Arrival> lost);
   void on_verdicts(const Verdicts& verdicts);
   void on_saved(const SavedRuns& saved);
@@ -81,6 +82,7 @@ class SimulatedGateway : private Source {
   // Of the gateway's thread.
   std::array<Duration, 3> clock_errors_{forever, forever, forever};  // At the last few polls.
   std::optional<Feed> feed_;
+  std::vector<std::pair<SensorIndex, bool>> silenced_;  // At some time; with whether it is away.
   std::array<Offer, Feed::arrivals_at_once> offers_;
   std::array<Token, Feed::arrivals_at_once> causes_;
   Bytes values_;

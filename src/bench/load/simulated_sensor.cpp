@@ -24,7 +24,8 @@ std::vector<float> make_poisson_patterns(std::uint64_t seed) {
 
 bool SimulatedSensor::in_step_with(const SimulatedSensor& other) const {
   return cohort_ == other.cohort_ && delay_ == other.delay_ && kind().timing == Cadence::aligned &&
-         kind().jitter.least == kind().jitter.most && kind().loss == 0 && kind().duplicates == 0;
+         kind().jitter.least == kind().jitter.most && kind().loss == 0 && kind().duplicates == 0 &&
+         !has_silence();
 }
 
 Number SimulatedSensor::hops_before(Number number) const {

@@ -125,10 +125,18 @@ Instant Bus::unread_from() const {
   return from;
 }
 
+void Bus::follow_relays(Instant read_through) {
+  for (const auto& stream : decoder_.streams()) {
+    if (stream->identity.protocol == Protocol::goose)
+      stream->tick({std::max(read_through_, read_through), clock_.setting().gateways_lead});
+  }
+}
+
 void Bus::tick(Instant read_through) {
   read_through_ = std::max(read_through_, read_through);
   for (const auto& stream : decoder_.streams())
     stream->tick({read_through_, clock_.setting().gateways_lead});
+  for (HeardStream* heard : streams()) heard->tick(read_through_);
   if (steady_now() < look_after_at_) return;
   look_after_at_ = steady_now() + timing::look_after_taps_every;
   for (Tap& tap : taps_) look_after(tap, read_through_);

@@ -43,6 +43,10 @@ class HeardStream final : public Heard, public iec61850::Sink {
   HeardStream(const iec61850::Stream& heard, std::deque<Tap>& taps, Router& router,
               Duration measuring_time);
 
+  const Waits& waits() const override { return tap().settings.waits; }
+  bool is_relay() const override { return stream.identity.protocol == iec61850::Protocol::goose; }
+  void tick(Instant read_through);
+
   void on_described(const iec61850::Stream& /*stream*/) override;
   std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) override;
   void on_break() override { missing.restart(); }
@@ -69,9 +73,9 @@ class HeardStream final : public Heard, public iec61850::Sink {
   void follow_sample(SensorTime time, Instant arrival, std::uint32_t& flags);
 
   std::deque<Tap>& taps_;
-  Router& router_;
   Duration measuring_time_;
-  Duration lifetime_{};  // As its sensor was last described.
+  Instant ticked_arrival_;  // Its last frame's, at the last tick.
+  Duration lifetime_{};     // As its sensor was last described.
   std::uint64_t samples_ = 0;
   Duration lead_{};                         // Of the gateway's clock, at the last sample.
   Duration least_delay_ = Duration::max();  // In this stretch of samples,
@@ -101,6 +105,9 @@ class Bus {
 
   // Call it every few milliseconds, with an arrival up to which all has been read.
   void tick(Instant read_through);
+
+  // The same, but before each seal. The end of a relay's lifetime is a record, and has that time.
+  void follow_relays(Instant read_through);
 
   // That record of a sensor was not saved.
   void on_rejected(SensorId sensor, SensorTime time);

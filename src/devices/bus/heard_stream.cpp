@@ -21,10 +21,9 @@ constexpr std::uint32_t taken_at_its_word = 7U << flag::clock_quality_shift;
 
 HeardStream::HeardStream(const iec61850::Stream& heard, std::deque<Tap>& taps, Router& router,
                          Duration measuring_time)
-    : Heard(taps[heard.port->number].settings.label() + "/" + heard.name()),
+    : Heard(taps[heard.port->number].settings.label() + "/" + heard.name(), router),
       stream(heard),
       taps_(taps),
-      router_(router),
       measuring_time_(measuring_time) {}
 
 // Its origin names no interface, since the other of a pair may hear it on another.
@@ -60,6 +59,14 @@ void HeardStream::on_described(const iec61850::Stream& /*stream*/) {
   }
   routes_ = {router_.add_route(std::move(facts), tap().losses)};
   routes_.front()->lacks_a_record = lacks_a_record;
+  tell();
+}
+
+// Samples may be waiting for their second or their rate.
+void HeardStream::tick(Instant read_through) {
+  if (std::exchange(ticked_arrival_, stream.last_arrival) != stream.last_arrival) note_frame();
+  const double rate = routes_.empty() ? 0 : routes_.front()->pmu.spec.timing.rate;
+  note_read(read_through, rate > 0 ? std::chrono::ceil<Duration>(1s / rate) : 0s, false);
 }
 
 // Zero unless it is longer than a later run would wait for it anyway.
@@ -124,6 +131,7 @@ std::uint8_t* HeardStream::add(SensorTime time, Instant arrival, std::uint32_t f
   last_delay = came.time_since_epoch() - time.time_since_epoch();
   locked = (flags & flag::unlocked) == 0;
   if (stream.identity.protocol == iec61850::Protocol::sv) [[likely]] {
+    note_frame();
     follow_sample(time, arrival, flags);
   } else {
     silent = (flags & iec61850::status::silent) != 0;

@@ -60,6 +60,8 @@ struct SensorState {
   Uptime distrusted_at = long_ago;  // When its times last failed to rise.
   Uptime noted_at = long_ago;
 
+  Expectation expected;
+
   // How much later the other of a pair put its tracked clock's times, when this one took over.
   Duration others_lead{};
 

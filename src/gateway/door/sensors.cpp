@@ -28,6 +28,16 @@ VECTORISED Instant least_of(std::span<const Instant> instants) {
   return Instant{Duration{least}};
 }
 
+VECTORISED Instant least_of(std::span<const Instant> reported, const Duration* lateness,
+                            Instant drained) {
+  auto least = end_of_time.time_since_epoch().count();
+  for (const Instant instant : reported) {
+    const auto waited = drained.time_since_epoch().count() - lateness++->count();
+    least = std::min(least, std::max(instant.time_since_epoch().count(), waited));
+  }
+  return Instant{Duration{least}};
+}
+
 }  // namespace
 
 std::uint32_t Sensors::add(const Sensor& sensor, Presence presence) {
@@ -40,6 +50,7 @@ std::uint32_t Sensors::add(const Sensor& sensor, Presence presence) {
     clocks_.push_back(std::move(clock));
     const auto lengthen = [](auto&... columns) { (columns.emplace_back(), ...); };
     lengthen(hot_, reported_, stampers_, states_);
+    lateness_.push_back(no_own_lateness);
   } else {
     clocks_[index] = std::move(clock);
   }
@@ -49,6 +60,7 @@ std::uint32_t Sensors::add(const Sensor& sensor, Presence presence) {
       std::min<unsigned>(spell_bits_min + std::bit_width(size() / sensors_few), spell_bits_max);
   stampers_[index] = {};
   states_[index] = {.id = sensor.id, .presence = presence, .rising = sensor.timing.rising};
+  set_lateness(index);
   ++present_;
   return index;
 }
@@ -64,6 +76,7 @@ void Sensors::put_in(std::uint32_t index, Migrant migrant) {
   states_[index] = std::move(migrant.state);
   stampers_[index] = std::move(migrant.stamper);
   clocks_[index] = std::move(migrant.clock);
+  set_lateness(index);
 }
 
 void Sensors::give_up(std::uint32_t index) {
@@ -84,6 +97,7 @@ void Sensors::retime(std::uint32_t index, const Timing& timing) {
 
 void Sensors::shift_clocks(Duration by) {
   for (ClockTracker& clock : clocks_) clock.shift(by);
+  lateness_from_ = std::min(lateness_from_, context_.clock);
 }
 
 // A note from an earlier release may list no groups, and then only the catalogue does.
@@ -286,15 +300,34 @@ void Sensors::note_rate(double rate) {
   spacing_ = std::min(spacing_, std::chrono::floor<Duration>(half_period));
 }
 
+void Sensors::expect(std::uint32_t index, const Expectation& expectation) {
+  states_[index].expected = expectation;
+  set_lateness(index);
+}
+
+// P10. A backlog may have records from before a sensor went away, and those are still on time.
+void Sensors::set_lateness(std::uint32_t index) {
+  const Duration own = std::clamp<Duration>(
+      states_[index].expected.lateness.value_or(no_own_lateness), 0ns, no_own_lateness);
+  const Duration before = std::exchange(lateness_[index], own);
+  if (own < before) lateness_from_ = context_.clock;
+  own_latenesses_ += (own < no_own_lateness ? 1 : 0) - (before < no_own_lateness ? 1 : 0);
+  least_reported_.reset();
+}
+
 // One sensor that is no further than `anyway` makes the others irrelevant. The search for one
 // resumes where the last was found, so thousands of slow sensors cost a step or two.
-Instant Sensors::least_reported(Instant anyway) {
+Instant Sensors::least_reported(Instant anyway, Instant drained) {
+  const Instant as_of = own_latenesses_ > 0 && drained >= lateness_from_ ? drained : end_of_time;
+  if (std::exchange(least_reported_as_of_, as_of) != as_of) least_reported_.reset();
   if (least_reported_) return *least_reported_;
   Instant least = end_of_time;
   for (std::size_t seen = 0; seen < reported_.size();) {
     if (search_from_ >= reported_.size()) search_from_ = 0;
     const std::size_t count = std::min(search_step, reported_.size() - search_from_);
-    least = std::min(least, least_of(std::span(reported_).subspan(search_from_, count)));
+    const std::span<const Instant> some = std::span(reported_).subspan(search_from_, count);
+    least = std::min(least, as_of == end_of_time ? least_of(some)
+                                                 : least_of(some, &lateness_[search_from_], as_of));
     if (least <= anyway) return least_reported_.emplace(beginning_of_time);
     search_from_ += count;
     seen += count;
@@ -302,9 +335,21 @@ Instant Sensors::least_reported(Instant anyway) {
   return least_reported_.emplace(least);
 }
 
-std::optional<std::uint32_t> Sensors::slowest() const {
-  if (reported_.empty()) return std::nullopt;
-  return std::ranges::min_element(reported_) - reported_.begin();
+std::optional<std::uint32_t> Sensors::slowest(Instant drained) const {
+  std::optional<std::uint32_t> slowest;
+  Instant least = end_of_time;
+  for (std::uint32_t index = 0; index < size(); ++index) {
+    const Instant through = std::max(reported_[index], drained - lateness(index, drained));
+    if (through >= least) continue;
+    least = through;
+    slowest = index;
+  }
+  return slowest;
+}
+
+bool Sensors::is_in_step(std::uint32_t index) const {
+  const auto alike = static_cast<std::size_t>(std::ranges::count(reported_, reported_[index]));
+  return alike > 1 && 2 * alike > present_;
 }
 
 void Sensors::set_rising(std::uint32_t index, bool rising) {

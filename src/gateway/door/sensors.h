@@ -224,15 +224,36 @@ class Sensors {
     return base == beginning_of_time ? base : base + spacing_;
   }
 
-  // The least of those, or `beginning_of_time` if that is no further than `anyway`.
-  Instant least_reported(Instant anyway);
-  std::optional<std::uint32_t> slowest() const;
+  void expect(std::uint32_t index, const Expectation& expectation);
+
+  // Its own, for what arrives after `drained`. It may be longer than its class's.
+  Duration lateness(std::uint32_t index, Instant drained) const {
+    return drained >= lateness_from_ ? lateness_[index] : no_own_lateness;
+  }
+
+  // Whether its next record need not wait for any that it skips.
+  bool are_gaps_final(std::uint32_t index) const {
+    const std::optional<SensorTime>& from = states_[index].expected.in_order_from;
+    return from && states_[index].rising && hot_[index].trusted &&
+           reported_[index] >= instant_of(*from);
+  }
+
+  // The least base time up to which a sensor has either reported or had its own lateness, once the
+  // input is read through `drained`. It is `beginning_of_time` if that is no further than `anyway`.
+  Instant least_reported(Instant anyway, Instant drained);
+  std::optional<std::uint32_t> slowest(Instant drained) const;
+
+  // Whether most have reported just as far.
+  bool is_in_step(std::uint32_t index) const;
   void set_rising(std::uint32_t index, bool rising);
 
   // Takes a rising sensor's word no longer, if this new record goes back on what it has reported.
   void check_rising(std::uint32_t index, const Key& key, Instant base);
 
  private:
+  static constexpr Duration no_own_lateness = std::chrono::days(365);
+
+  void set_lateness(std::uint32_t index);
   bool is_tracked(std::uint32_t index, const Offer& offer) const;
   void mark_if_before_due(std::uint32_t index, Offer& offer, Instant base, Instant came_from) const;
   bool is_early_to_all(std::uint32_t index, const Offer& offer) const;
@@ -260,6 +281,11 @@ class Sensors {
   std::vector<Hot> hot_;
   std::vector<SensorId> ids_;
   std::vector<Instant> reported_;
+  std::vector<Duration> lateness_;
+  std::size_t own_latenesses_ = 0;
+  // What arrived before this may have counted on a longer one.
+  Instant lateness_from_ = beginning_of_time;
+  Instant least_reported_as_of_ = end_of_time;  // The `drained`, if any has a lateness of its own.
   std::vector<ClockTracker> clocks_;
   std::optional<Instant> least_reported_;
   Duration spacing_ = std::chrono::seconds(1);  // Half the least period of any sensor, at most.

@@ -83,6 +83,8 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, std::uint32_t fl
     group_.drafts.open().include(arrival);
     line->wait = Wait::nothing;
     save_plain_front(*line);
+  } else if (group_.sensors.are_gaps_final(index)) {
+    return false;
   } else {
     line = &group_.waiting.insert(index, offer, flags, base, arrival);
   }
@@ -246,7 +248,8 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
 // The missing record may have a cause that is stamped later than this one would be. Then it could
 // not be put before this one, so this one is not stamped until it has come or is late.
 bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
-  return !context_.input_ended && group_.sensors.follows_gap(index, key, group_.drafts.seal());
+  return !context_.input_ended && !group_.sensors.are_gaps_final(index) &&
+         group_.sensors.follows_gap(index, key, group_.drafts.seal());
 }
 
 // A script may set a long `lateness` and wait for each answer, so its gaps get only its grace.
@@ -254,7 +257,8 @@ bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
 Instant LiveLane::gap_end(std::uint32_t index, Instant base, Uptime came) const {
   base = std::min(base, Waiting::hold_of(group_.waiting.line_of(index)));
   const Instant arrived = context_.clock_at(came);
-  const Instant late_at = std::min(base, arrived) + group_.stream.lateness();
+  const Duration own = group_.sensors.lateness(index, arrived);
+  const Instant late_at = std::min(base, arrived) + std::min(own, group_.stream.lateness());
   return context_.policy.has_callers ? std::min(late_at, arrived + context_.grace()) : late_at;
 }
 
@@ -287,11 +291,11 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
   stamper.forget_through(seal);
   // A device's frame that is numbered by its time is not evenly spaced.
   const bool uneven = context_.setup.options.session_of && is_automatic(offer.key);
+  const Instant through = sensors.are_gaps_final(index) ? base : stamper.reported();
   if (sensors[index].rising && sensors.clock(index).steady() && !uneven &&
-      stamper.reported() <= context_.clock + ahead_slack &&
+      through <= context_.clock + ahead_slack &&
       (offer.flags & (flag::untimed | flag::leap_second)) == 0) {
-    sensors.set_reported(
-        index, std::max(sensors.reported(index), sensors.reported_by(stamper.reported())));
+    sensors.set_reported(index, std::max(sensors.reported(index), sensors.reported_by(through)));
   }
 }
 

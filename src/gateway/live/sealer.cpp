@@ -47,35 +47,9 @@ void hold_for_rivals(GroupState& group) {
   }
 }
 
-// A seal that is this near the clock explains no lag that `status` would mention.
-constexpr Duration unreported_lag_max = 10ms;
-
-// By reason. Each follows the name of the hold's sensor, or else of the gateway.
-constexpr auto hold_texts = std::to_array<std::string_view>({
-    "waits for the nodes to confirm its clock",
-    "waits for an earlier run to let go of its spool",
-    "is stopping, and leaves its stream to a successor",
-    "waits for its caller to hand on what it kept during an outage",
-    "is moving a sensor between groups",
-    "is checking whether an earlier writer moved a sensor",
-    "is starting, and has yet to hear the sensors that its spool names",
-    "waits for the directory to register a sensor",
-    "waits for another writer to let go of it",
-    "waits to be taken on, or to move",
-    "waits for the look-up of a key",
-    "waits for a record of lower number",
-    "waits for a cause",
-    "has a full buffer, and cannot read its sources",
-    "is behind in reading its sources",
-    "has records that wait in a source, such as frames of a sensor that is not yet registered",
-    "waits for a caller that it had pushed back",
-    "has records that are ahead of its clock, and is checking that clock",
-    "has a backlog",
-    "has not reported, so the seal waits out the lateness",
-    "may report out of order, so the seal waits out the lateness",
-    "is the last to report",
-});
-static_assert(hold_texts.size() == raw(HoldReason::clock));
+// Finding the slowest sensor takes too long for each batch.
+constexpr Duration blame_every = 4ms;
+constexpr Duration blame_later_per_sensor = 1us;
 
 // After an outage of both, the directory needs a stream and its log before it answers.
 constexpr Duration directory_follows_within = 2s;
@@ -139,7 +113,8 @@ Duration Sealer::lateness() const {
 }
 
 Instant Sealer::least_reported(Instant waited_out) {
-  return group_.sensors.least_reported(std::max(seal(), waited_out));
+  return group_.sensors.least_reported(std::max(seal(), waited_out),
+                                       group_.backlog.timed_drained());
 }
 
 // P10. A script that is backfilling waits for its verdicts, so an outage stops its caller however
@@ -267,6 +242,7 @@ Uptime Sealer::cut_if_due(bool prompt) {
   }
   // The replicas tell it of no awaited instant until it has sent an ordinary batch.
   if (!owes_a_seal && !quiet_until_ && !pacer_.is_due(state, reachable)) return pacer_.next(state);
+  tell_of_holder(reachable);
   cut(reachable);
   return pacer_.next(pace(prompt));
 }
@@ -277,6 +253,7 @@ std::optional<Uptime> Sealer::seal_ahead(const Pacer::State& state, Instant reac
   if (is_waited_for(state) || guard() || group_.holds.find(HoldReason::move)) return std::nullopt;
   if (plan) {
     RARE_PATH("gateway: sealed ahead");
+    tell_of_holder(plan->seal);
     cut(plan->seal, plan->quiet_until);
   }
   if (quiet_until_ <= context_.now.steady || reachable > seal() + SealAhead::margin)
@@ -363,22 +340,42 @@ void Sealer::make_way() {
   pacer_.fall_silent(std::min(wanted, context_.grace() / 2));
 }
 
+// The rest of the allowed lag is for the batch's way to the replicas.
+void Sealer::tell_of_holder(Instant seal) {
+  StreamWriter& writer = *group_.stream.writer();
+  if (context_.clock - seal <= unheld_lag_max / 2) {
+    blame_at_ = long_ago;
+    return writer.set_holder({SealHolder::nothing});
+  }
+  if (context_.now.steady < blame_at_) return;
+  blame_at_ = context_.now.steady + blame_every + group_.sensors.size() * blame_later_per_sensor;
+  SealHold hold = with_its_sensor(least_hold());
+  // Sensors that report in step are all the last.
+  const auto index = group_.sensors.slowest(group_.backlog.timed_drained());
+  if (hold.reason == HoldReason::last_report && index && group_.sensors.is_in_step(*index))
+    hold.sensor = no_sensor;
+  writer.set_holder({raw(hold.reason), hold.sensor});
+}
+
+SealHold Sealer::with_its_sensor(SealHold hold) const {
+  if (hold.reason < HoldReason::lateness) return hold;
+  const auto slowest = group_.sensors.slowest(group_.backlog.timed_drained());
+  if (!slowest) return hold;
+  hold.sensor = group_.sensors[*slowest].id;
+  if (group_.sensors.reported(*slowest) < hold.at) hold.reason = HoldReason::lateness;
+  if (!group_.sensors[*slowest].rising) hold.reason = HoldReason::not_rising;
+  if (const Waiting::Line* line = group_.waiting.line_of(*slowest))
+    hold.reason = reason_for(line->wait);
+  return hold;
+}
+
 std::optional<LaggardReport> Sealer::laggard() const {
   if (!group_.stream.is_open()) return std::nullopt;
-  SealHold hold = least_hold();
+  const SealHold hold = with_its_sensor(least_hold());
   const Duration lag = context_.clock - std::max(hold.at, seal());
   // Batches that are slow to be acked may keep the frontier much further back than any hold.
-  if (lag <= unreported_lag_max || group_.drafts.unacked_for(2 * lag + deaf_after))
-    return std::nullopt;
-  // Finding the slowest sensor takes too long for each turn.
-  if (const auto slowest = group_.sensors.slowest();
-      slowest && hold.reason >= HoldReason::lateness) {
-    hold.sensor = group_.sensors[*slowest].id;
-    if (!group_.sensors[*slowest].rising) hold.reason = HoldReason::not_rising;
-    if (const Waiting::Line* line = group_.waiting.line_of(*slowest))
-      hold.reason = reason_for(line->wait);
-  }
-  return LaggardReport{group_.id, hold.sensor, std::string(hold_texts.at(raw(hold.reason)))};
+  if (lag <= unheld_lag_max || group_.drafts.unacked_for(2 * lag + deaf_after)) return std::nullopt;
+  return LaggardReport{group_.id, hold.sensor, std::string(describe(hold.reason))};
 }
 
 }  // namespace freezeframe::gateway

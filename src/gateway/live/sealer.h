@@ -63,6 +63,8 @@ class Sealer {
   void hold_for_registrations();
   void hold_for_input();
   SealHold least_hold() const;
+  SealHold with_its_sensor(SealHold hold) const;
+  void tell_of_holder(Instant seal);
   Pacer::State pace(bool prompt);
   std::optional<Uptime> seal_ahead(const Pacer::State& state, Instant reachable);
   void cut(Instant seal, std::optional<Uptime> quiet_until = {});
@@ -78,6 +80,7 @@ class Sealer {
   std::optional<Uptime> quiet_until_;  // If the last batch was sealed ahead.
   mutable Company company_;
   Uptime cut_at_ = long_ago;
+  Uptime blame_at_ = long_ago;
   Uptime acked_at_ = long_ago;
   Uptime resumed_at_ = long_ago;               // The first ack after an outage.
   Instant passed_registration_ = end_of_time;  // The instant of its hold.

@@ -31,14 +31,31 @@ void Metrics::counter(std::string_view name, std::string_view help, double value
   add("counter", name, help, value, labels);
 }
 
+void Metrics::histogram(std::string_view name, std::string_view help, Buckets buckets,
+                        Labels labels) {
+  double count = 0;
+  labels.emplace_back("le", "");
+  for (std::size_t bucket = 0; bucket < buckets.counts.size(); ++bucket) {
+    count += static_cast<double>(buckets.counts[bucket]);
+    labels.back().second =
+        bucket < buckets.bounds.size()
+            ? fmt::format("{}", std::chrono::duration<double>(buckets.bounds[bucket]).count())
+            : "+Inf";
+    add("histogram", name, help, count, labels, "_bucket");
+  }
+  labels.pop_back();
+  add("histogram", name, help, buckets.sum_seconds, labels, "_sum");
+  add("histogram", name, help, count, labels, "_count");
+}
+
 void Metrics::add(std::string_view type, std::string_view name, std::string_view help, double value,
-                  const Labels& labels) {
+                  const Labels& labels, std::string_view suffix) {
   // Prometheus's own conventions name these, and dashboards expect them with no prefix.
   const std::string full =
       fmt::format("{}{}", name.starts_with("process_") ? "" : "freezeframe_", name);
   std::string& family = families_[full];
   if (family.empty()) family = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", full, help, type);
-  family += full;
+  family.append(full).append(suffix);
   for (std::size_t i = 0; i < labels.size(); ++i) {
     family +=
         fmt::format("{}{}=\"{}\"", i == 0 ? '{' : ',', labels[i].first, escaped(labels[i].second));

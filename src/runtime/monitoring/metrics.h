@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,14 @@ class Metrics {
   void counter(std::string_view name, std::string_view help, double value,
                const Labels& labels = {});
 
+  // Of durations. It has a count for each bucket, and one more for what is past the last bound.
+  struct Buckets {
+    std::span<const Duration> bounds;
+    std::span<const std::uint64_t> counts;
+    double sum_seconds = 0;
+  };
+  void histogram(std::string_view name, std::string_view help, Buckets buckets, Labels labels);
+
   // Takes a copy of each of its metrics that this page lacks.
   void include(const Metrics& other) {
     families_.insert(other.families_.begin(), other.families_.end());
@@ -33,7 +42,7 @@ class Metrics {
 
  private:
   void add(std::string_view type, std::string_view name, std::string_view help, double value,
-           const Labels& labels);
+           const Labels& labels, std::string_view suffix = {});
 
   std::map<std::string, std::string, std::less<>> families_;
 };

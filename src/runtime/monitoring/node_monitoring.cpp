@@ -116,6 +116,14 @@ void add_node_metrics(Metrics& metrics, const NodeStatus& status) {
   metrics.gauge("finished_archives_bytes", "Size of their files.", archive_bytes);
 }
 
+void add_lag_metrics(Metrics& metrics, const std::map<GroupId, LagHistogram>& lags) {
+  for (const auto& [group, lag] : lags) {
+    metrics.histogram("frontier_lag_sampled_seconds",
+                      "This node's clock minus the frontier, sampled about 100 times a second.",
+                      {lag_bounds, lag.counts, lag.all.seconds}, {{"group", group_label(group)}});
+  }
+}
+
 void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded,
                         const std::optional<Survival>& survival) {
   if (survival) {

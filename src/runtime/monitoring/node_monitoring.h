@@ -9,6 +9,7 @@ namespace freezeframe {
 using NodeStatus = std::map<GroupId, ReplicaStatus>;
 
 void add_node_metrics(Metrics& metrics, const NodeStatus& status);
+void add_lag_metrics(Metrics& metrics, const std::map<GroupId, LagHistogram>& lags);
 void add_spread_metrics(Metrics& metrics, const std::vector<CrowdedGroups>& crowded,
                         const std::optional<Survival>& survival);
 

@@ -4,6 +4,7 @@ import { byId, counted, html, row, say, span, table, themed } from "./page.js";
 import { axis, uPlot } from "./plot.js";
 import { offerDownload } from "./server.js";
 import { describe } from "./time.js";
+import { showWhy } from "./why.js";
 
 const LAG_SECONDS = 120;
 const SAMPLE_GAP_SECONDS = 4;
@@ -77,5 +78,6 @@ export function showCluster(status) {
   const nodes = new Map(status.nodes.map((node) => [node.id, node]));
   byId("groups").replaceChildren(...[...status.groups, status.directory].map((group) => groupTile(group, nodes)));
   showLag(status);
+  showWhy(status);
   showSensors(status);
 }

@@ -69,5 +69,25 @@ TEST(Feed, SensorsThatSetOutTogetherGiveWhatEachWouldAloneFromAnyStart) {
   }
 }
 
+TEST(Feed, SilentSensorsSendNothingThatTheyTakeMeanwhile) {
+  const Fleet fleet(parse_scenario(R"(
+      warmup = "0s"
+      duration = "100ms"
+      cluster.gateways = 1
+      events = [{at = "20ms", for = "30ms", do = "silence", target = "*1"}]
+      sensors = [{count = 10, rate = 1000.0}])",
+                                   "test")
+                        .value());
+  Feed feed(fleet, fleet.sensors_of(0), 0s, 100ms);
+  std::size_t arrived = 0;
+  while (feed.next() != forever)
+    feed.take(feed.next(), [&](std::span<const Arrival> some) { arrived += some.size(); });
+  const std::vector<Arrival> lost = feed.take_lost();
+  EXPECT_EQ(arrived, 970U);
+  ASSERT_EQ(lost.size(), 30U);
+  EXPECT_EQ(lost.front().taken, 20ms);
+  EXPECT_EQ(lost.back().sensor, 1U);
+}
+
 }  // namespace
 }  // namespace freezeframe::bench
