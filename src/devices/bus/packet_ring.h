@@ -40,9 +40,13 @@ class PacketRing {
     const std::uint8_t* at = memory_ + next_ * block_size_ + head.offset_to_first_pkt;
     for (std::uint32_t left = head.num_pkts; left > 0; --left) {
       const auto& packet = *reinterpret_cast<const tpacket3_hdr*>(at);
+      // Another core wrote the next frame, which is likely to be as long as this one.
+      const std::uint8_t* next = at + packet.tp_next_offset;
+      const std::ptrdiff_t length = std::min(next - at, memory_ + blocks * block_size_ - next);
+      for (std::ptrdiff_t line = 0; line < length; line += 64) __builtin_prefetch(next + line);
       each(ByteSpan(at + packet.tp_mac, packet.tp_snaplen),
            Instant{std::chrono::seconds(packet.tp_sec) + Duration(packet.tp_nsec)});
-      at += packet.tp_next_offset;
+      at = next;
     }
     head.num_pkts = 0;
     __atomic_store_n(&head.block_status, TP_STATUS_KERNEL, __ATOMIC_RELEASE);

@@ -26,6 +26,12 @@ bool is_wanted(std::string_view id, Port& port) {
   return known->second;
 }
 
+// Given that the stream has had a sample of the same frame.
+bool is_of(const Stream& stream, const Sample& sample) {
+  return stream.identity.revision == sample.revision &&
+         stream.identity.shape == sample.data.size() && stream.id == sample.id;
+}
+
 }  // namespace
 
 void Decoder::take(const LinkFrame& frame, Arrival arrival, Port& port) {
@@ -45,11 +51,16 @@ Parsed<> Decoder::read(const LinkFrame& frame, Arrival arrival, Port& port) {
                     .simulated = envelope->simulated};
   if (identity.protocol == Protocol::sv) {
     return parse_samples(envelope->body, samples_).map([&] {
+      Stream* stream = nullptr;
       for (const Sample& sample : samples_) {
-        identity.revision = sample.revision;
-        identity.shape = sample.data.size();
-        if (Stream* stream = stream_for(identity, sample.id, frame.destination, arrival.at, port))
-          static_cast<SampledStream*>(stream)->take(sample, arrival, port);
+        if (stream != nullptr && stream->described && is_of(*stream, sample)) [[likely]] {
+          ++stream->frames;
+        } else {
+          identity.revision = sample.revision;
+          identity.shape = sample.data.size();
+          stream = stream_for(identity, sample.id, frame.destination, arrival.at, port);
+        }
+        if (stream != nullptr) static_cast<SampledStream*>(stream)->take(sample, arrival, port);
       }
     });
   }

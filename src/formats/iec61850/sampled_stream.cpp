@@ -40,6 +40,29 @@ constexpr std::uint32_t count_step_max = 16;
 
 constexpr std::uint32_t word_size = 4;
 
+// Nearly every unit sends this, and the compiler unrolls what it knows.
+struct EightPairs {
+  static constexpr std::array<std::uint32_t, 8> values_at{0, 8, 16, 24, 32, 40, 48, 56};
+  static constexpr std::array<std::uint32_t, 8> qualities_at{4, 12, 20, 28, 36, 44, 52, 60};
+};
+
+std::uint32_t any_quality_in(const std::uint8_t* data, const auto& qualities_at) {
+  std::uint32_t any = 0;
+#pragma GCC unroll 8
+  for (const std::uint32_t at : qualities_at) any |= load_big_u32(data + at);
+  return any;
+}
+
+void copy_values(const std::uint8_t* data, const auto& values_at, const auto& qualities_at,
+                 std::uint8_t* to) {
+#pragma GCC unroll 8
+  for (const std::uint32_t at : values_at)
+    store(std::exchange(to, to + 4), load_big_u32(data + at));
+#pragma GCC unroll 8
+  for (const std::uint32_t at : qualities_at)
+    store(std::exchange(to, to + 2), static_cast<std::uint16_t>(load_big_u32(data + at)));
+}
+
 // Without SCL a sample is taken for pairs of a count and its quality. Only 9-2LE's have a meaning.
 std::vector<Attribute> usual_attributes(std::size_t size, bool may_be_light_edition) {
   constexpr std::array names{"Ia", "Ib", "Ic", "In", "Va", "Vb", "Vc", "Vn"};
@@ -88,8 +111,16 @@ void SampledStream::take(const Sample& sample, Arrival arrival, const Port& came
 }
 
 SampledStream::Network& SampledStream::network_of(const Held& sample) {
-  const auto known = std::ranges::find(networks_, sample.network, &Network::number);
-  return known != networks_.end() ? *known : networks_.emplace_back(Network{sample.network});
+  for (Network& network : networks_) {
+    if (network.number == sample.network) [[likely]]
+      return network;
+  }
+  return add_network(sample.network);
+}
+
+// It is apart so that its large frame is not set up for each sample.
+[[gnu::noinline]] SampledStream::Network& SampledStream::add_network(std::uint32_t number) {
+  return networks_.emplace_back(Network{number});
 }
 
 // Only a refrTm that has just been renewed tells the time of its arrival. After a loss it may have
@@ -207,6 +238,8 @@ bool SampledStream::name_channels(const std::vector<Attribute>& attributes) {
     }
     (type == "Quality" ? qualities_at_ : values_at_).push_back(std::exchange(at, at + word_size));
   }
+  is_eight_pairs_ = std::ranges::equal(values_at_, EightPairs::values_at) &&
+                    std::ranges::equal(qualities_at_, EightPairs::qualities_at);
   sensor.channels.insert(sensor.channels.end(), qualities.begin(), qualities.end());
   make_names_distinct(sensor.channels);
   return !attributes.empty() && attributes.size() * word_size == identity.shape;
@@ -297,7 +330,7 @@ SensorTime SampledStream::time_of(std::uint32_t count, Arrival arrival) {
 }
 
 std::optional<SensorTime> SampledStream::stated_time_of(const Held& sample, SensorTime nearest) {
-  if (sample.synch != 2 || sample.refreshed == SensorTime()) return std::nullopt;
+  if (sample.synch != 2) return std::nullopt;
   const bool is_believed =
       port->options.is_capture
           ? port->options.has_unchecked_clock
@@ -344,14 +377,16 @@ void SampledStream::give(const Held& sample, ByteSpan data) {
   if (goes_by_lead && sample.synch == 2)
     by_its_clock.lead += sample.lead.value_or(lead_.value_or(0s));
   const SensorTime nearest = time_of(sample.count, by_its_clock);
-  const std::optional<SensorTime> stated =
-      is_near_leap ? std::nullopt : stated_time_of(sample, nearest);
   Network& network = network_of(sample);
-  if (stated || goes_by_lead) {
+  const auto record_as_stated = [&](SensorTime time) {
     network.stall.restart();
     if (!network.unplaced.empty()) restart_seconds();
-    return record(sample, data, {stated.value_or(nearest)}, true);
+    record(sample, data, {time}, true);
+  };
+  if (sample.refreshed != SensorTime() && !is_near_leap) {
+    if (const auto stated = stated_time_of(sample, nearest)) return record_as_stated(*stated);
   }
+  if (goes_by_lead) return record_as_stated(nearest);
   if (take_stray(network, sample, data, nearest)) [[unlikely]]
     return;
   Stall& stall = network.stall;
@@ -438,8 +473,9 @@ void SampledStream::record(const Held& sample, ByteSpan data, Stall::Placed plac
   basis_ = {is_stated ? stated : was_held_up ? held_up : nearest, sample.arrival.lead};
 
   if (unproven_++ == 0) unproven_from_ = time;
-  std::uint32_t any_quality = 0;
-  for (const std::uint32_t at : qualities_at_) any_quality |= load_big_u32(&data[at]);
+  const std::uint32_t any_quality = is_eight_pairs_
+                                        ? any_quality_in(data.data(), EightPairs::qualities_at)
+                                        : any_quality_in(data.data(), qualities_at_);
   // With no quality's bits, every channel is bad.
   std::uint32_t flags = (placed.is_known ? flags_of_qualities(any_quality) : flag::bad_data) | leap;
   if (std::exchange(knew_second_, placed.is_known) && !placed.is_known)
@@ -448,10 +484,8 @@ void SampledStream::record(const Held& sample, ByteSpan data, Stall::Placed plac
     flags |= flag::unlocked | (sample.synch == 0 ? status::no_clock : status::local_clock);
   std::uint8_t* to = sink->add(time, sample.arrival.at, flags);
   if (to == nullptr) return;
-  for (const std::uint32_t at : values_at_)
-    store(std::exchange(to, to + 4), load_big_u32(&data[at]));
-  for (const std::uint32_t at : qualities_at_)
-    store(std::exchange(to, to + 2), static_cast<std::uint16_t>(load_big_u32(&data[at])));
+  is_eight_pairs_ ? copy_values(data.data(), EightPairs::values_at, EightPairs::qualities_at, to)
+                  : copy_values(data.data(), values_at_, qualities_at_, to);
 }
 
 }  // namespace freezeframe::formats::iec61850

@@ -111,6 +111,7 @@ class SampledStream final : public Stream {
   };
 
   Network& network_of(const Held& sample);
+  Network& add_network(std::uint32_t number);
   void release_inherited();
   void drop_inherited();
 
@@ -154,6 +155,7 @@ class SampledStream final : public Stream {
 
   std::vector<std::uint32_t> values_at_;     // Where each value lies in a sample,
   std::vector<std::uint32_t> qualities_at_;  // and each quality word.
+  bool is_eight_pairs_ = false;
 
   std::vector<Held> held_;
   Bytes held_data_;
