@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "base/host.h"
+#include "devices/config_mark.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -19,10 +20,28 @@ std::vector<SensorId> sensors_of(const Station& station) {
   return ids;
 }
 
-// How often each sensor has been renamed or given other tags.
+bool differ_only_in_config_tag(Labels one, Labels other) {
+  if (one.tags == other.tags) return false;
+  for (Labels* labels : {&one, &other})
+    std::erase_if(labels->tags, [](const Tag& tag) { return tag.key == config_tag; });
+  return one == other;
+}
+
+// How often each sensor has been renamed or given other tags. A gateway's note of its device's
+// configuration changes nothing that a client is sent.
 std::map<SensorId, std::uint16_t> count_relabellings(const Dataset& dataset) {
   std::map<SensorId, std::uint16_t> counts;
-  for (const LabelChange& change : dataset.label_changes) ++counts[change.sensor];
+  std::map<SensorId, Labels> later;
+  for (std::size_t place = dataset.label_changes.size(); place > 0; --place) {
+    const LabelChange& change = dataset.label_changes[place - 1];
+    const auto [after, is_last] = later.try_emplace(change.sensor);
+    if (const Sensor* now = is_last ? dataset.find(change.sensor) : nullptr) {
+      after->second = {now->name,         now->tags,    now->timing.rate,
+                       now->installation, now->retired, now->pictured_until};
+    }
+    if (!differ_only_in_config_tag(change.before, after->second)) ++counts[change.sensor];
+    after->second = change.before;
+  }
   return counts;
 }
 
