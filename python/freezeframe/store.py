@@ -210,7 +210,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channel, current_names, counts,
                            derive)
-        options = options.with_aliases(_aliases(aliases))
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         span = self._span(start, end, source, options)
         return Matrix(source, span, rate, self._view(source, span[1], options, with_late, revision))
 
