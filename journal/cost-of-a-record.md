@@ -55,3 +55,36 @@ We also kept regular batches from being cut just before an awaited one. On real 
 Two costs grew with the number of sensors and not of records. Finding the slowest sensor scanned them all in every turn; it now
 stops at the first that settles the seal. The report of clocks fitted every sensor's line at once, each second, on the thread
 that seals; it now takes a hundred at a time. Both were found by reading, after 20,000 slow sensors saturated a gateway.
+
+## After calm turns, one-pass blocks and runs of verdicts
+
+`bench_run` on 32 AMD cores, 6 s a run, three alternate runs. CPU is in ns a record, and p99 in ms. The first round's host was withholding CPU.
+
+| Work | 0.8.0 | fa6f6ec0 |
+|---|---|---|
+| `real-fleet`, 55 groups: CPU | 1,402, 1,295, 1,186 | 1,149, 1,011, 998 |
+| The same: p99 | 1,640 with 47 reads refused, 16.2, 13.1 | 11.5, 6.7, 6.8 |
+| `control-room`: CPU | 3,923, 3,596, 3,629 | 3,280, 2,953, 3,015 |
+| `wide-area`: CPU | 3,500, 3,199, 3,102 | 3,525, 3,292, 3,360 |
+| `tidewater`, 100 groups: CPU; p99 | | 654, 602, 608; 19.4, 12.5, 13.7 |
+
+The floor at 55 groups took 311, 305 and 287 ns, if its start is counted too, with a p99 of 3.5, 3.2 and 2.8.
+So the fleet costs 0.82 of 0.8.0's CPU, and the aim is 0.55. `wide-area` gained nothing, and may have lost 4%, though its gateway alone is cheaper.
+
+An hour earlier, at 1429a941 and with 8 s a run:
+
+| Work | CPU | p99 |
+|---|---|---|
+| `real-fleet`, 55 groups (0.8.0: 1,275, 1,140, 1,162; p99 14.3, 11.1, 11.7) | 979, 986, 1,011 | 6.4, 6.4, 7.0 |
+| 75 groups | 1,058, 1,002, 998 | It collapsed; 9.8, 10.4 |
+| With pairs, 40 groups | 1,519, 1,554, 1,597 | 5.8, 6.1, 6.7 |
+
+| Stage, by separate profiles on crowded cores | Now | Budget |
+|---|---|---|
+| [Replicas' turns](a-calm-turn.md) | 190 | 80 |
+| Their checks, keys and pictures | 70 | 45 |
+| [Rewriting and hashing](cheap-blocks.md) | 260 | 150 |
+| [The gateway's records; its turns](one-copy-and-runs-of-verdicts.md) | 65; 70 | 40; 30 |
+| The kernel | 165 | 160 |
+
+**Link-time optimisation gained nothing:** 1,168, 1,132 and 1,161 with it, against 1,430, 1,079 and 1,103 without. The 1,430 was a new machine's first run, which stayed seconds behind at three quarters of the cores. We suspect the cost of first touching a virtual machine's memory, and have not shown it.

@@ -27,3 +27,8 @@ The core learns two things of a sensor, through `Intake::expect`, and knows noth
 - The first second of a silence still costs the device's lateness. Nothing tells a dead PMU from a slow one sooner.
 - A concentrator is one device, so it is away only as a whole.
 - The simulator does not call `expect`. Unit tests on its rig do, and so does `bench`'s event `silence`.
+
+## A pair gives nobody up unasked
+
+The audit broke P10 in both of its runs with seed 6. It keeps frames from one gateway of a pair for over a second, while the other hears them. That gateway gave the device up, and the first frame that it heard again was late, though the device had never stopped. One gateway's silence is not the device's, so a pair's default is `"never"`.
+A dead unit thus still costs a pair its lateness. To mend that, the standby would have to tell the writer which devices it hears.

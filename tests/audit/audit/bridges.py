@@ -50,7 +50,8 @@ class Bridges:
         self._client, self._record = client, record
         self._spool = client.disk(HUB) / "bridges"
         self._host = private_host()
-        self._began = f"@{time.time_ns()}"
+        # Before any line's time, and before any revision, which trails the clock by the lateness.
+        self._began = f"@{time.time_ns() - 120 * 10**9}"
         self._resume = ["--from", self._began]
         self._processes: dict[str, Process] = {}
         self._stopping = threading.Event()
@@ -130,7 +131,7 @@ class Bridges:
         end = f"@{time.time_ns() + 10**9}"
         self._stopping.clear()
         self._take_batches(self._read("changes", *self._resume, "--to", end, "--with-late"))
-        stored = self._read("range", f"@{int(self._began[1:]) - 120 * 10**9}", end, "--with-late")
+        stored = self._read("range", self._began, end, "--with-late")
         self._record.breaches += check_bridged(
             self._accepted, _values_in(map(json.loads, stored)),
             _values_in(map(json.loads, self._read("late", "--all"))), self._consumed)
