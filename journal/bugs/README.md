@@ -689,3 +689,5 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Zooming out past 1970 broke the console](console-ends-of-time.md)
 - [A view that nobody else had](a-view-that-nobody-else-had.md)
 - [A lost batch that nobody missed](a-lost-batch-that-nobody-missed.md)
+- [A held span without its late view](a-held-span-without-its-late-view.md)
+- [A revision, and a move to a slower class](a-revision-and-a-move-to-a-slower-class.md)
