@@ -70,7 +70,8 @@ Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries, std::uint64_t
 
 std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes) {
   std::vector<SharedBytes> entries;
-  if (take_parts(bytes, 0, entries) == 0) return std::nullopt;
+  take_parts(bytes, 0, entries);
+  if (entries.empty()) return std::nullopt;  // Zeros read as a sound part with no entries.
   return entries;
 }
 

@@ -49,6 +49,8 @@ TEST_F(SilentDirectory, AProgramGoesByItsCopyOnlyWhileThatIsFresh) {
   EXPECT_TRUE(recalls_a_copy_aged(60s, true));
 }
 
+TEST(CatalogCopy, ZerosAreNoCopy) { EXPECT_FALSE(decode_catalog_copy(Bytes(64)).has_value()); }
+
 TEST(CatalogCopy, APartThatIsCutShortEndsIt) {
   const std::vector<SharedBytes> log{SharedBytes(Bytes{1}), SharedBytes(Bytes{2})};
   Bytes bytes = encode_catalog_copy({log[0]});
