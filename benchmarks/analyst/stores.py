@@ -48,6 +48,13 @@ class Store:
 
     def __init__(self, data: DataSet, folder: Path) -> None:
         self.data, self.folder = data, folder
+        self.load_seconds: dict[str, float] = {}  # For each layout.
+
+    @contextlib.contextmanager
+    def loading(self, layout: str = "") -> Iterator[None]:
+        began = time.monotonic()
+        yield
+        self.load_seconds[layout] = self.load_seconds.get(layout, 0) + time.monotonic() - began
 
     def load(self, columns: Columns) -> None:
         raise NotImplementedError
@@ -90,6 +97,10 @@ class Freezeframe(Store):
 
     def load(self, columns: Columns) -> None:
         self._run("dataset", "create", "past", "--archive", "--groups", self._groups)
+        with self.loading():
+            self._load(columns)
+
+    def _load(self, columns: Columns) -> None:
         names, rates = self.data.names, self.data.rates
         with self._store.writer(dataset="past") as writer:
             for rate in np.unique(rates)[::-1]:
@@ -260,8 +271,9 @@ class DuckDb(SqlStore):
     def load(self, columns: Columns) -> None:
         self._database.register("source", self._source(columns))
         for table in self.layouts:
-            self._database.execute(f"CREATE TABLE {table} AS SELECT * FROM source "
-                                   f"ORDER BY {self.ORDERS[table]}; CHECKPOINT")
+            with self.loading(table):
+                self._database.execute(f"CREATE TABLE {table} AS SELECT * FROM source "
+                                       f"ORDER BY {self.ORDERS[table]}; CHECKPOINT")
         self._database.unregister("source")
 
     def _any_of(self, conditions: list[str]) -> str:

@@ -5,6 +5,9 @@ Each answer is checked against NumPy. The stores take turns, three times for eac
 It needs pyarrow, pandas and duckdb, as `scripts/test-with-arrow --install` provides:
 
     taskset -c 0-3 build/arrow/bin/python benchmarks/analyst/time_reads.py fleet /var/tmp/analyst
+
+To time ClickHouse too, install its makers' package `chdb` with npm, and give `--clickhouse` the
+path of `libchdb.so` in that.
 """
 
 import argparse
@@ -13,12 +16,13 @@ import re
 import statistics
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from clickhouse import ClickHouse
 from data_sets import CHANNELS, SECOND, START, USUAL_SECONDS, Columns, DataSet
 from marks import Mark, Truth, agrees
 from stores import DuckDb, Freezeframe, Store
@@ -96,13 +100,17 @@ def open_store(name: str, data: DataSet, columns: Columns, options: argparse.Nam
     if name == "freezeframe":
         folder = folder.with_name(f"{folder.name}-{options.groups}")
     is_new = not folder.exists()
-    store = (Freezeframe(data, folder, options.build.resolve(), options.port, options.groups)
-             if name == "freezeframe" else DuckDb(data, folder))
+    makers: dict[str, Callable[[], Store]] = {
+        "freezeframe": lambda: Freezeframe(data, folder, options.build.resolve(), options.port,
+                                           options.groups),
+        "duckdb": lambda: DuckDb(data, folder),
+        "clickhouse": lambda: ClickHouse(data, folder, options.clickhouse),
+    }
+    store = makers[name]()
     stack.callback(store.close)
     if is_new:
-        began = time.monotonic()
         store.load(columns)
-        print(f"{name} loaded {len(store.layouts)} table(s) in {time.monotonic() - began:.1f} s")
+        print(f"{name} loaded a table in {min(store.load_seconds.values()):.1f} s", flush=True)
     return store
 
 
@@ -113,7 +121,8 @@ def main() -> int:
     parser.add_argument("scratch", type=Path, help="keeps the data and the stores for the next run")
     parser.add_argument("--seconds", type=int, help="of data; by default 250, or a day of `long`")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--stores", default="freezeframe,duckdb")
+    parser.add_argument("--stores", help="by default, all that are there")
+    parser.add_argument("--clickhouse", type=Path, help="the path of libchdb.so")
     parser.add_argument("--only", default="", help="a regular expression for the reads")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--groups", type=int, default=1)
@@ -124,9 +133,10 @@ def main() -> int:
     columns = data.columns(options.scratch)
     truth, status = Truth(data, columns), 0
     print(f"{len(columns['time']):,} records; times are in ms, and CPU includes the nodes'")
+    names = options.stores or "freezeframe,duckdb" + (",clickhouse" if options.clickhouse else "")
     with contextlib.ExitStack() as stack:
         stores = {name: open_store(name, data, columns, options, stack)
-                  for name in options.stores.split(",")}
+                  for name in names.split(",")}
         for read, (method, cases) in reads_of(data, columns).items():
             if not re.search(options.only, read):
                 continue
