@@ -19,6 +19,10 @@
 
 namespace freezeframe {
 
+namespace reads {
+class AskedAhead;
+}
+
 // Another name for the channel of each sensor that matches a glob. If that matches what comes
 // before a name's last dot, the rest is kept: {"V", "*_VA"} makes `V.mag` of `BUS1_VA.mag`.
 struct ChannelAlias {
@@ -92,6 +96,8 @@ struct ReadOptions {
   std::optional<Instant> logged_after;
 
   bool has_read_classes = false;  // Its `classes` are the dataset's, and not the caller's.
+
+  std::shared_ptr<reads::AskedAhead> ahead;  // The library's own, within one call.
 
   bool is_with_late() const { return with_late || revision; }
 };

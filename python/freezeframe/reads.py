@@ -223,7 +223,9 @@ class Range(SpanAnswer):
         self._source = source
         self._span = span
         self._answers(source, span, options)
-        self._catalog, selected = source.catalog_at(span[1], options)
+        ahead = options if present else _native.ahead_of_range(
+            source.reader, *span, options, source.warns, step is None)
+        self._catalog, selected = source.catalog_at(span[1], ahead)
         self._step = step
         self._as_stored = as_stored
         self._sensor_count = len(selected)
@@ -234,11 +236,9 @@ class Range(SpanAnswer):
         self._is_mostly_empty = (
             len(self._table.units) > _COLUMNS_PER_CHANNEL_MAX * max([1, *widths]))
         self._options = options.with_sensors(self._catalog.select(*present)) if present else options
-        # An empty span shows now, not at the first conversion, whether the start has expired.
-        # The names may have been others then, and no sensor may have had those channels yet.
-        probe = options.with_sensors(selected).without_channels()
-        table.read_range(source.reader, span[0], span[0], None, probe, False, 1, lambda _: None)
-        source.warn_of_span(span, self._options)
+        self._first_options = self._options if present else ahead  # For the first conversion.
+        _native.check_start(source.reader, span[0], selected, ahead)
+        source.warn_of_span(span, self._first_options)
         if source.warns and step is not None and step > 0:
             warn_of([_native.lost_notice_of_pictures(source.reader, *span, step, self._options)])
 
@@ -253,7 +253,8 @@ class Range(SpanAnswer):
         def convert(buffers: Buffers) -> None:
             each(Table(self._table.of(buffers, writable), self._table.units))
 
-        self._table.native.read_range(self._source.reader, *self._span, self._step, self._options,
+        options, self._first_options = self._first_options, self._options
+        self._table.native.read_range(self._source.reader, *self._span, self._step, options,
                                       self._as_stored, rows, convert)
 
     def _load(self, writable: bool) -> Table:
@@ -356,8 +357,10 @@ def read_summary(
     source: Source, span: tuple[int, int], points: int, step: int | None,
     options: _native.ReadOptions
 ) -> Summary:
-    packed, dataset = source.reader.summary(*span, points, step, options)
-    source.warn_of_span(span, options)
+    ahead = options if not source.warns else _native.ahead_of_summary(
+        source.reader, *span, points if step is None else None, options)
+    packed, dataset = source.reader.summary(*span, points, step, ahead)
+    source.warn_of_span(span, ahead)
     rows = {name: as_array(buffer, kind)
             for (name, kind), buffer in zip(_SUMMARY_COLUMNS.items(), packed)}
     least, greatest = rows["integers"].reshape(-1, 2).T
@@ -397,8 +400,10 @@ def read_gaps(
 def read_events(
     source: Source, span: tuple[int, int], conditions: list[str], options: _native.ReadOptions
 ) -> Events:
-    found = source.reader.events(*span, conditions, options)
-    source.warn_of_span(span, options, conditions)
+    ahead = options if not source.warns else _native.ahead_of_events(
+        source.reader, *span, conditions, options)
+    found = source.reader.events(*span, conditions, ahead)
+    source.warn_of_span(span, ahead, conditions)
     sources = source.reader.with_sources(span[1], options, conditions)
     return _events_of(source, span, sources, *found)
 

@@ -15,6 +15,7 @@ namespace freezeframe::python {
 
 namespace py = pybind11;
 
+void bind_ahead(py::module_& module);
 void bind_catalog(py::module_& module);
 void bind_changes(py::module_& module);
 void bind_import(py::module_& module);

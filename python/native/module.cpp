@@ -48,6 +48,7 @@ PYBIND11_MODULE(_native, module) {
   bind_reader(module);
   bind_changes(module);
   bind_notices(module);
+  bind_ahead(module);
   bind_tables(module);
   bind_writer(module);
 }

@@ -289,13 +289,6 @@ void bind_reader(py::module_& module) {
              options.classes = std::move(classes);
              return options;
            })
-      .def("without_channels",
-           [](ReadOptions options) {
-             options.channels.clear();
-             options.derive.clear();
-             options.aliases.clear();
-             return options;
-           })
       .def("with_aliases",
            [](ReadOptions options, const std::vector<std::string>& texts) {
              for (const std::string& text : texts)

@@ -2,8 +2,10 @@
 
 #include <thread>
 
+#include "client/ask_ahead.h"
 #include "client/scan_threads.h"
 #include "client/timing.h"
+#include "reader/asked_ahead.h"
 #include "reader/units.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -206,7 +208,7 @@ void DatasetReads::read_without_retired(PictureQuery query, const ReadTerms& ter
   query.omissions = omissions_.at(known, query.at);
   read_picture(query, terms, shown, [=, this, done = std::move(done)](Result<Picture> picture) {
     const auto heard = gatherer.update([](Placement& map) { return map.omissions_version(); });
-    if (!picture ||
+    if (!picture || is_rehearsal(terms.ahead) ||
         (knows_labels_in(terms.classes.names, *known, heard) && !lacks_a_loss(*known, gatherer)))
       return done(std::move(picture));
     if (fetches == fetches_max) return done(catalog_too_old());
@@ -289,6 +291,32 @@ std::shared_ptr<Scan> DatasetReads::scan(Query query, const ReadOptions& options
                                          ScanManner manner) {
   return Scan::start(
       gatherer, std::move(query), [pace = pace_of(options)] { return terms_of(pace); }, manner);
+}
+
+Result<std::shared_ptr<Scan>> DatasetReads::scan_range(Reader& reader, Instant from, Instant to,
+                                                       const ReadOptions& options,
+                                                       ScanManner manner) {
+  const auto start = [&](const ReadOptions& own) -> Result<std::shared_ptr<Scan>> {
+    return scan(TRY(cover(to, own)).range(from, to), own, manner);
+  };
+  if (!needs_catalog(options)) return start(options);
+  return start(ask_ahead(reader, options, start));
+}
+
+// Its last instant is stable only once it is finished, and then it gains no record.
+std::future<Result<Instant>> DatasetReads::end_of_archive(const ReadOptions& options) {
+  return launch<Instant>([&](Done<Instant> done) {
+    if (const Instant known = archive_end_; known != end_of_time) return done(known);
+    const ReadOptions all{.wait = options.wait, .replica = options.replica, .ahead = options.ahead};
+    read_at(last_instant, all, false,
+            [this, done, is_real = !is_rehearsal(options.ahead)](const Result<Picture>& last) {
+              if (!last) return done(fail(last.error()));
+              const std::vector<Instant>& stamps = last->records->stamp;
+              const Instant end = stamps.empty() ? beginning_of_time : std::ranges::max(stamps);
+              if (is_real) archive_end_ = end;
+              done(end);
+            });
+  });
 }
 
 std::future<Result<Answer>> DatasetReads::ask(const Question& question,

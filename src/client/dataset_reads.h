@@ -124,6 +124,12 @@ class DatasetReads {
   void gather(Query query, const ReadTerms& terms, Done<Parts> done);
   std::future<Result<Parts>> gather(Query query, const ReadTerms& terms);
   std::shared_ptr<Scan> scan(Query query, const ReadOptions& options, ScanManner manner = {});
+  // The same for a caller's span. It blocks until the catalogue is known to be new enough.
+  Result<std::shared_ptr<Scan>> scan_range(Reader& reader, Instant from, Instant to,
+                                           const ReadOptions& options, ScanManner manner);
+
+  // The stamp of its last record.
+  std::future<Result<Instant>> end_of_archive(const ReadOptions& options);
 
   // For a further page of one group.
   std::future<Result<Answer>> ask(const Question& question, const ReadOptions& options);
@@ -157,6 +163,7 @@ class DatasetReads {
   std::string name_;
   std::atomic<std::size_t> in_flight_ = 0;
   std::atomic<Instant> last_revision_ = beginning_of_time;  // That a read chose, and was given.
+  std::atomic<Instant> archive_end_ = end_of_time;          // Until it is known.
 
   std::mutex fetching_;  // So that a fetch is told its own outcome, and not another's.
   std::uint64_t awaited_in_vain_ =

@@ -3,6 +3,7 @@
 #include "client/conditions.h"
 #include "client/moved_sensors.h"
 #include "directory/origins.h"
+#include "reader/asked_ahead.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -122,6 +123,8 @@ Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
     if (is_not_found(search)) search = Search{.misfit = why};
   }
   auto [derivation, finder, misfit] = TRY(std::move(search));
+  if (derivation && is_rehearsal(options_.ahead))
+    return fail(ErrorCode::usage, "the reads for an expression depend on its records");
   const auto past_with = [&](const DerivationPtr& derived) {
     return EventFinder::Past{std::bind_front(&EventWalk::look_back, this, derived),
                              std::bind_front(&EventWalk::picture, this, derived)};

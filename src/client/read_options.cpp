@@ -45,6 +45,7 @@ ReadTerms terms_of(const ReadOptions& options) {
   ReadTerms terms = terms_of(options.wait, options.replica, options.classes);
   terms.classes.at = options.classes_at;
   terms.classes.by_groups = options.own_groups_only;
+  terms.ahead = options.ahead;
   return terms;
 }
 
@@ -90,7 +91,8 @@ ReadOptions pace_of(const ReadOptions& options) {
           .replica = options.replica,
           .classes = options.classes,
           .classes_at = options.classes_at,
-          .own_groups_only = options.own_groups_only};
+          .own_groups_only = options.own_groups_only,
+          .ahead = options.ahead};
 }
 
 Result<> check_instant(Instant at) {

@@ -5,10 +5,12 @@
 #include <thread>
 
 #include "base/glob.h"
+#include "client/ask_ahead.h"
 #include "client/conditions.h"
 #include "client/event_walk.h"
 #include "client/moved_sensors.h"
 #include "client/silences.h"
+#include "reader/asked_ahead.h"
 #include "reader/summaries.h"
 #include "reader/totals.h"
 #include "runtime/clock.h"
@@ -211,9 +213,9 @@ Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
         TRY(impl_->derived.derivation_of(TRY(impl_->choose(to, pinned)), pinned));
     return impl_->derived.read_range(derivation, derivation->sensors, from, to, pinned, each);
   }
-  return impl_->read_range(
-      TRY(impl_->cover(to, pinned)).range(from, to), pinned,
-      [&](const Records& page) { return impl_->show(page, options, each); }, order);
+  const auto scan = TRY(impl_->scan_range(*this, from, to, pinned, {order}));
+  return impl_->stream(
+      *scan, to, [&](const Scan::Page& page) { return impl_->show(page.records, options, each); });
 }
 
 // No group tells of a change to them, so a reader that lives long has to ask.
@@ -271,7 +273,9 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
                          const std::function<Result<>(const Summary&)>& each) {
   TRY(check_span(from, to));
   if (points == 0) return fail(ErrorCode::usage, "a summary needs at least one point");
-  const ReadOptions options = TRY(with_revision(to, given));
+  const ReadOptions options = ask_ahead(
+      *this, TRY(with_revision(to, given)),
+      [&](const ReadOptions& own) { std::ignore = summary(from, to, points, own, each); });
   const ChoicePtr choice = TRY(impl_->choose(to, options));
   const SummaryQuery query{.from = from,
                            .to = to,
@@ -298,9 +302,11 @@ Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>
                         const ReadOptions& given,
                         const std::function<Result<>(std::span<const Event>)>& each) {
   TRY(check_span(from, to));
-  return EventWalk(*this, from, conditions, TRY(with_revision_for(conditions, *this, to, given)),
-                   EventWalk::Manner::one_span)
-      .read_to(to, each);
+  const auto walk = [&](const ReadOptions& options) {
+    return EventWalk(*this, from, conditions, options, EventWalk::Manner::one_span)
+        .read_to(to, each);
+  };
+  return walk(ask_ahead(*this, TRY(with_revision_for(conditions, *this, to, given)), walk));
 }
 
 Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& given,
@@ -319,28 +325,24 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& given,
                     .replica = options.replica,
                     .counts = true,
                     .classes = options.classes,
-                    .classes_at = options.classes_at.value_or(to)};
+                    .classes_at = options.classes_at.value_or(to),
+                    .ahead = options.ahead};
   if (found.dataset->find(choice->sensors.back()) == nullptr)
     return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
   TRY(follow_class_changes(*this, *choice->dataset, to, deadline, plain));
   if (plain.sensors->empty()) return found;
   GapFinder finder(*found.dataset, *plain.sensors, from, to, plain.classes);
   // The pictures are asked for meanwhile, since a short read's notice waits for all three.
-  const auto ask_picture = [this](Instant at, const ReadOptions& chosen) {
-    return launch<Picture>([&](auto done) { async_at(at, chosen, done); });
-  };
   std::future<Result<Picture>> at_start;
-  std::future<Result<Picture>> at_end;
-  if (from > beginning_of_time) at_start = ask_picture(from, plain);
-  if (choice->dataset->archive)
-    at_end = ask_picture(end_of_time - 1ns, {.wait = options.wait, .replica = options.replica});
+  std::future<Result<Instant>> at_end;
+  if (from > beginning_of_time)
+    at_start = launch<Picture>([&](auto done) { async_at(from, plain, done); });
+  if (choice->dataset->archive) at_end = impl_->end_of_archive(options);
   TRY(impl_->find_stretches(finder, plain, deadline));
+  // Any further question would be about gaps that only the rehearsal has.
+  if (is_rehearsal(options.ahead)) return found;
   if (at_start.valid()) finder.add_start(*TRY(at_start.get()).records);
-  Instant end = end_of_time;
-  if (at_end.valid()) {
-    const Picture last = TRY(at_end.get());
-    end = last.records->empty() ? beginning_of_time : std::ranges::max(last.records->stamp);
-  }
+  const Instant end = at_end.valid() ? TRY(at_end.get()) : end_of_time;
   std::vector<Silence> silences = finder.silences(from, to);
   if (!effort.as_of_0_4)
     TRY(start_after_records(*impl_, *found.dataset, from, to, plain, deadline, silences));
@@ -434,6 +436,10 @@ Result<CatalogView> Reader::catalog_at(Instant at, const ReadOptions& options) {
   // A span may have records of sensors that have since left the pictures.
   const Picture picture =
       TRY(launch<Picture>([&](auto done) { impl_->read_at(at, pinned, true, done); }).get());
+  if (is_rehearsal(options.ahead)) {
+    const Selection chosen = TRY(impl_->cover(at, pinned)).sensors;
+    return CatalogView{dataset(), chosen ? *chosen : dataset()->select({})};
+  }
   if (options.derive.empty())
     return CatalogView{TRY(dataset_of(picture, options)), picture.records->sensor};
   CatalogView view = TRY(impl_->derived.view_of(TRY(impl_->choose(at, pinned)), options));

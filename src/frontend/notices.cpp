@@ -1,8 +1,8 @@
 #include "frontend/notices.h"
 
 #include <algorithm>
-#include <future>
 
+#include "client/ask_ahead.h"
 #include "client/doubt_tag.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
@@ -40,15 +40,16 @@ void add_common(std::vector<Notice>& notices, Reader& reader, std::span<const In
 std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
                                  const ReadOptions& options,
                                  std::span<const std::string> conditions, Caller caller) {
-  std::vector<Notice> notices;
-  // Each takes round trips, and together they would take longer than a short read does.
-  auto start = std::async(std::launch::async, find_start_notice, std::ref(reader), from, options);
-  const GapNotice gaps =
-      find_gap_notice(reader, from, to, sources_of(reader, to, options, conditions));
-  add(notices, "start", start.get());
-  add(notices, "gaps", gaps.text(), gaps.sensors);
-  add_common(notices, reader, std::array{from, to}, options, conditions, caller);
-  return notices;
+  const auto find = [&](const ReadOptions& own) {
+    std::vector<Notice> notices;
+    const GapNotice gaps =
+        find_gap_notice(reader, from, to, sources_of(reader, to, own, conditions));
+    add(notices, "start", find_start_notice(reader, from, own));
+    add(notices, "gaps", gaps.text(), gaps.sensors);
+    add_common(notices, reader, std::array{from, to}, own, conditions, caller);
+    return notices;
+  };
+  return find(reads::ask_ahead(reader, options, find));
 }
 
 std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const ReadOptions& options,

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "reader/asked_ahead.h"
 #include "reader/given_way.h"
 #include "reader/late.h"
 #include "reader/matcher.h"
@@ -73,12 +74,17 @@ void Gatherer::attempt(Request request) {
     return unasked.empty() ? known.plan(request.query, request.terms.classes, request.reach)
                            : Parts();
   });
+  if (parts) request.terms.wide = parts->size() > direct_groups_max && !revision_of(request.query);
+  if (is_rehearsal(request.terms.ahead)) {
+    if (parts) request.terms.ahead->note(*parts, request.terms);
+    request.receiver->begin({});
+    return request.receiver->finish(Parts());
+  }
   if (!unasked.empty()) return ask_own_groups(std::move(request), std::move(unasked));
   if (!parts) {
     RARE_PATH("read: a group that the catalogue lacks");
     return refresh_and_retry(std::move(request), std::move(parts.error()));
   }
-  request.terms.wide = parts->size() > direct_groups_max && !revision_of(request.query);
   if (const Part* part = laggard_among(*parts, request))
     return ask_first(*part, std::move(request));
   const auto& roll = request.reach.roll;
@@ -100,7 +106,9 @@ void Gatherer::attempt(Request request) {
         instant_needed(tasks.back().question.query) != instant_needed(shared->request.query))
       terms.wide = terms.live = false;
   }
-  dispatcher_.dispatch(std::move(tasks));
+  const std::shared_ptr<AskedAhead> ahead = shared->request.terms.ahead;
+  ahead && shared->request.attempts == 1 ? ahead->dispatch(dispatcher_, std::move(tasks))
+                                         : dispatcher_.dispatch(std::move(tasks));
 }
 
 // A member that has a record there needs no other class, which may be down.

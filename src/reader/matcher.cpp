@@ -5,6 +5,7 @@
 #include "base/fail.h"
 #include "base/glob.h"
 #include "directory/origins.h"
+#include "reader/asked_ahead.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -98,6 +99,7 @@ void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done
   update(*match);
   const Result<ChoicePtr>& choice = match->choice;
   if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted)) return ask_groups(match);
+  if (is_rehearsal(terms.ahead)) return match->done(catalog_too_old());
   // No group knows of a sensor that has no record yet.
   gatherer_.dispatcher().refresh([this, match] {
     update(*match);
@@ -130,6 +132,7 @@ void Matcher::ask_groups(const MatchPtr& match) {
   const PictureQuery query{
       .at = match->at, .sensors = match->asked, .last_only = true, .revision = match->revision};
   gatherer_.gather(query, match->terms, [this, match](const Result<Parts>& parts) {
+    if (is_rehearsal(match->terms.ahead)) return match->done(match->choice);
     const Result<Needs> needs = parts ? needs_in(*parts) : fail(parts.error());
     if (!needs) return match->done(fail(needs.error()));
     match->needs = *needs;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "reader/asked_ahead.h"
 #include "reader/last_picture.h"
 
 namespace freezeframe::reads {
@@ -28,7 +29,7 @@ std::size_t bytes_in(const Parts& parts) {
 
 // One that names a replica is a check of that replica.
 bool is_of_a_series(const PictureQuery& query, const ReadTerms& terms) {
-  return !query.sensors && !query.last_only && !query.revision && !terms.replica &&
+  return !query.sensors && !query.last_only && !query.revision && !terms.replica && !terms.ahead &&
          !terms.frontier_only && query.at > beginning_of_time && query.at < end_of_time;
 }
 
@@ -273,6 +274,12 @@ Pictures::Pictures(Gatherer& gatherer)
 
 void Pictures::read(PictureQuery query, const ReadTerms& terms, Done done,
                     std::function<void()> gathered) {
+  if (is_rehearsal(terms.ahead)) {
+    return gatherer_.gather(std::move(query), terms,
+                            [done = std::move(done)](const Result<Parts>&) {
+                              done(std::make_shared<const Records>());
+                            });
+  }
   LastPicture::KeptPtr base =
       is_of_a_series(query, terms) ? last_->base_for(query, terms) : nullptr;
   if (!base) return read_whole(std::move(query), terms, std::move(done), std::move(gathered));

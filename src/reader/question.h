@@ -6,6 +6,8 @@
 
 namespace freezeframe::reads {
 
+class AskedAhead;
+
 // Those whose sensors a read has.
 struct Classes {
   std::vector<std::string> names;  // None stands for all.
@@ -33,6 +35,7 @@ struct ReadTerms {
   // For one of several large answers that are on their way together: the replica to ask first. It
   // is given longer, since its first word waits behind those.
   std::optional<NodeId> first_choice;
+  std::shared_ptr<AskedAhead> ahead;  // If its call has sent some questions already.
 };
 
 }  // namespace freezeframe::reads

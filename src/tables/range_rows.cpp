@@ -149,8 +149,7 @@ Result<> read_windows(const RangeRead& read, const RecordTable& table,
   reads::ScanManner manner{read.order};
   manner.window_records_max =
       std::min(manner.window_records_max, window_bytes_max / row_size(table.specs()));
-  const auto scan =
-      reads.scan(TRY(reads.cover(read.to, pinned)).range(read.from, read.to), pinned, manner);
+  const auto scan = TRY(reads.scan_range(read.reader, read.from, read.to, pinned, manner));
   return work_through(reads, *scan, read.to, make);
 }
 
