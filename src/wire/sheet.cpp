@@ -2,16 +2,12 @@
 
 #include "base/vectorised.h"
 #include "wire/records_encoding.h"
+#include "wire/streak_ends.h"
 
 namespace freezeframe {
 namespace {
 
 constexpr std::size_t line_words = 8;  // In a line of the cache.
-
-bool rises(const Line& line) {
-  return line.step >= (line.wobble != nullptr ? Line::wobbly_step_min : 1) &&
-         line.step <= Line::step_max;
-}
 
 VECTORISED void widen_heads(std::span<const NarrowColumn, head::columns> columns, std::size_t size,
                             std::size_t first, std::size_t count, Sheet::Heads& heads) {
@@ -78,32 +74,11 @@ bool Sheet::get_wobbles(codec::Reader& in) {
 }
 
 bool Sheet::check_streaks() {
-  Instant least = Instant::max();
-  Instant greatest = Instant::min();
-  std::uint64_t start = 0;
-  SensorId previous{};
-  Heads heads;  // NOLINT(*-member-init)
-  for (std::size_t number = 0; number < streaks_; ++number) {
-    const std::size_t i = number % heads_at_once;
-    if (i == 0) widen(number, heads);
-    const std::uint64_t end = heads[head::end][i];
-    if (end > records_ || end - start - 1 >= streak_records_max) return false;
-    const Streak streak = streak_from(start, [&](head::Column column) { return heads[column][i]; });
-    const std::size_t last = streak.count - 1;
-    if (streak.sensor < previous) return false;
-    if (last > 0 &&
-        (!rises(streak.seqs) || !rises(streak.stamps) || streak.stamp(last) < streak.stamp(0) ||
-         !may_share_a_streak(streak.seqs[0], streak.seqs[last]))) {
-      return false;
-    }
-    least = std::min(least, streak.stamp(0));
-    greatest = std::max(greatest, streak.stamp(last));
-    start = end;
-    previous = streak.sensor;
+  StreakEnds ends(*this);
+  while (ends.next_checked()) {
   }
-  least_ = least;
-  greatest_ = greatest;
-  return start == records_;
+  trust_streaks(ends.least(), ends.greatest());
+  return ends.has_passed_all();
 }
 
 std::size_t Sheet::lower_bound(SensorId sensor, std::size_t first) const {

@@ -84,6 +84,8 @@ class Sheet {
   struct alignas(64) Heads : std::array<std::array<std::uint64_t, heads_at_once>, head::columns> {};
 
  private:
+  friend class StreakEnds;
+
   // Sets the heads from `first` on, and returns how many. It must have set those before them.
   std::size_t widen(std::size_t first, Heads& heads) const;
 

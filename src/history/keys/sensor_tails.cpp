@@ -4,11 +4,11 @@
 #include "history/reading/latest.h"
 #include "wire/amendment_keys.h"
 #include "wire/key_runs.h"
+#include "wire/streak_ends.h"
 
 namespace freezeframe::storage {
 namespace {
 
-constexpr std::size_t prefetch_tails_ahead = 16;
 constexpr std::size_t cached_sensors_max = 2048;
 
 template <class Item>
@@ -86,18 +86,18 @@ void end_counts(Counts& counts, SensorId sensor, Instant at, const std::vector<K
   counts.kept = std::move(kept);
 }
 
+// Most streaks do, and then `add_streak` would only note their last record.
+bool carries_on_its_count(const SensorTails::Keys& keys, const Key& first, Instant stamp) {
+  return stamp > keys.stamp && keys.stamp != beginning_of_time && first.session == keys.session &&
+         first.seq > keys.seq && may_share_a_streak(first.seq, keys.seq) &&
+         stamp >= keys.count_began;
+}
+
 // An archive's stamps follow no order, so it has no use for counts.
-void add_streak(SensorTails& tails, SensorTails::Keys& keys, const Streak& streak, bool live,
-                Instant horizon) {
+[[gnu::noinline]] void add_streak(SensorTails& tails, SensorTails::Keys& keys, const Sheet& sheet,
+                                  std::size_t number, bool live, Instant horizon) {
+  const Streak streak = sheet[number];
   const Record last = streak[streak.count - 1];
-  add_key(keys, last.key);
-  // Most carry on their sensor's count, and then the loop below would do just this.
-  if (streak.stamp(0) > keys.stamp && keys.stamp != beginning_of_time &&
-      streak.session == keys.session && streak.seqs[0] > keys.seq &&
-      may_share_a_streak(streak.seqs[0], keys.seq) && streak.stamp(0) >= keys.count_began)
-      [[likely]] {
-    return set_latest(keys, last);
-  }
   // Once one is the latest, each after it only takes its place.
   for (std::uint32_t i = live ? 0 : streak.count - 1; i < streak.count; ++i) {
     const Key key{streak.sensor, streak.session, streak.seqs[i]};
@@ -122,25 +122,39 @@ void add_streak(SensorTails& tails, SensorTails::Keys& keys, const Streak& strea
                              &SensorTails::Keys::sensor);
 }
 
+// A batch has few of many slow sensors, which do not fit the cache. Their ids have few gaps.
+void prefetch_tails(const std::vector<SensorTails::Keys>& all, const StreakEnds& ends,
+                    std::size_t guess) {
+  const std::size_t first = place_of(all, ends.sensor(0), guess, &SensorTails::Keys::sensor);
+  for (std::size_t i = 0; i < ends.size(); ++i) {
+    const std::size_t likely = first + (raw(ends.sensor(i)) - raw(ends.sensor(0)));
+    if (likely >= all.size()) return;
+    __builtin_prefetch(&all[likely].sensor, 1);
+    __builtin_prefetch(&all[likely].count_began, 1);
+  }
+}
+
 FLATTENED void add_sheet(SensorTails& tails, const Sheet& sheet, bool live, Instant horizon) {
   std::vector<SensorTails::Keys>& all = tails.keys;
-  const bool is_sparse = all.size() > cached_sensors_max;
   std::size_t place = SIZE_MAX;
-  sheet.for_each([&](const Streak& streak, std::size_t i) {
-    // A batch has few of many slow sensors, which do not fit the cache. Their ids have few gaps.
-    if (is_sparse && i > 0 && i + prefetch_tails_ahead < sheet.size()) {
-      const std::size_t likely =
-          place + (raw(sheet.sensor(i + prefetch_tails_ahead)) - raw(sheet.sensor(i - 1)));
-      if (likely < all.size()) {
-        __builtin_prefetch(&all[likely].sensor, 1);
-        __builtin_prefetch(&all[likely].count_began, 1);
+  for (StreakEnds ends(sheet); ends.next();) {
+    if (all.size() > cached_sensors_max) prefetch_tails(all, ends, place + 1);
+    for (std::size_t i = 0; i < ends.size(); ++i) {
+      const Record last = ends.last(i);
+      const SensorId sensor = last.key.sensor;
+      place = place_of(all, sensor, place + 1, &SensorTails::Keys::sensor);
+      // It is the least of the new ones, so it comes to lie just there.
+      if (place == all.size() || all[place].sensor != sensor) add_new_sensors(all, sheet);
+      SensorTails::Keys& keys = all[place];
+      add_key(keys, last.key);
+      const Key first{sensor, last.key.session, ends.first_seq(i)};
+      if (carries_on_its_count(keys, first, ends.first_stamp(i))) [[likely]] {
+        set_latest(keys, last);
+      } else {
+        add_streak(tails, keys, sheet, ends.number(i), live, horizon);
       }
     }
-    place = place_of(all, streak.sensor, place + 1, &SensorTails::Keys::sensor);
-    // It is the least of the new ones, so it comes to lie just there.
-    if (place == all.size() || all[place].sensor != streak.sensor) add_new_sensors(all, sheet);
-    add_streak(tails, all[place], streak, live, horizon);
-  });
+  }
 }
 
 // Many slow sensors first report over many batches, and room is made for them all at once.

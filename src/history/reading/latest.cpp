@@ -3,6 +3,7 @@
 #include "base/columns.h"
 #include "base/flattened.h"
 #include "base/latest_rows.h"
+#include "wire/streak_ends.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -10,7 +11,6 @@ namespace {
 constexpr Instant blank = Instant::min();
 
 constexpr std::size_t cached_rows_max = 2048;
-constexpr std::size_t prefetch_ahead = 16;
 
 // A batch has few of many slow sensors, which do not fit the cache. Their ids have few gaps.
 [[gnu::always_inline]] inline void prefetch(const Records& rows, SensorId sensor) {
@@ -119,10 +119,16 @@ void Latest::offer(const BatchView& batch, Instant through, const Selection& sel
           consider(sheet.sensor(i), sheet.greatest(), [&] { return latest_of(sheet[i]); });
         continue;
       }
-      sheet.for_each([&](const Streak& streak, std::size_t i) {
-        if (!cached) prefetch(rows_, sheet.sensor(std::min(i + prefetch_ahead, sheet.size() - 1)));
-        consider(streak.sensor, streak.stamp(streak.count - 1), [&] { return latest_of(streak); });
-      });
+      for (StreakEnds ends(sheet, through); ends.next();) {
+        for (std::size_t i = 0; i < ends.size(); ++i) {
+          __builtin_prefetch(ends.last_values(i));
+          if (!cached) prefetch(rows_, ends.sensor(i));
+        }
+        for (std::size_t i = 0; i < ends.size(); ++i) {
+          if (ends.first_stamp(i) > through) continue;
+          consider(ends.sensor(i), ends.last_stamp(i), [&] { return ends.last(i); });
+        }
+      }
     }
   });
 }
