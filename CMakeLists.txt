@@ -79,7 +79,7 @@ endfunction()
 add_executable(freezeframe $<TARGET_OBJECTS:commands>)
 target_link_libraries(freezeframe PRIVATE outer)
 
-# The same program as one file to copy anywhere. It takes 15% less CPU when many nodes share a
+# The same program as one file to copy anywhere. It takes 3% less CPU when many nodes share a
 # machine, but gets no fixes from the system's OpenSSL and C library.
 add_executable(freezeframe-static EXCLUDE_FROM_ALL $<TARGET_OBJECTS:commands>)
 target_link_libraries(freezeframe-static PRIVATE outer)

@@ -67,4 +67,22 @@ Each replica also chose its own instant for a crowd's next batch, so a gateway c
 
 ## What is left
 
-A node wakes 380 times a second on `real-fleet`: 230 times for a batch, and 90 for a read. Only [fewer batches](fewer-turns.md) have moved the cost of a turn by more than a few percent. The untried lever is the layout of the code, by profile-guided or link-time optimization.
+A node wakes 380 times a second on `real-fleet`: 230 times for a batch, and 90 for a read. Only [fewer batches](fewer-turns.md) have moved the cost of a turn by more than a few percent.
+
+## What a cold turn waits for
+
+These are from an Intel machine whose other cores were compiling, with nine groups on four cores. A node's live thread took 191 ns a record in the program and 92 in the kernel, of 813 in all.
+About 52 were for each streak, and 20 were allocation. We sorted the samples of the rest by the instruction before them: 43% follow a load from the heap, and 38% are at a function's start or a jump's target. So a turn waits for its data and its code about equally, and its code lies on over 500 pages.
+
+| Tried, side by side on the same cores | All processes' CPU | Kept |
+|---|---|---|
+| The ends of 64 streaks at once, in vector registers, for the check, the tails and the picture (`StreakEnds`) | 7 ns less, of the 35 that those took | Yes |
+| The static program | 0.95 to 0.98 | It is `make static` |
+| The same, with its sampled functions laid together by BOLT | A further 0.97 to 0.99 | No. It takes 45 s and a fresh profile for each build. |
+| Only the C++ library linked statically, together with the first row | 0.97 to 0.99 | No. The first row explains most of that. |
+| The same, at a fixed address | 0.96 to 0.99 | No, since a server should keep its random addresses |
+| tcmalloc; mimalloc with nothing given back; huge pages for the heap | 1.00 to 1.02; 1.02 to 1.03; 0.99 to 1.00 | No. Whoever first touches a chunk pays for it. |
+
+**A wrong guess.** We had thought that earlier profile-guided builds gained nothing because they take a function that runs once a turn for cold, and that laying out the code would gain a tenth. It gains a fiftieth.
+
+A gateway could also cut an awaited batch unasked, if it foresaw the instant. That saves two messages a picture, but only for a reader with a steady period, which can subscribe instead.

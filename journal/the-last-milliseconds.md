@@ -100,3 +100,21 @@ The pacer had halved its period whenever the replicas were far off and anybody r
 - That TCP's pacing delayed batches. The sockets have long asked for cubic.
 - That rewriting caused the slow syncs. They were as slow with a retention of 6 s.
 - That real-time priority starved the tunnels. Without it acks were quicker in two runs on 30 machines, and slower in one on 300.
+
+## After fewer turns
+
+**The questions.** Batches are now fewer, and a pair costs no more of them. On 30 machines, is the realistic fleet within 1.5 times the floor's lag, and does a node handle under 1,200 messages a second? If not, which stage is the largest?
+One machine cannot say, since its hops take 20 µs, its syncs nothing, and its cores wake at once.
+
+The first sitting had 7a733b94, one run of 8 s each, and hosts that kept up to 1.8 of a gateway's four cores from it. `--groups` leaves the 200 chains a second as they are.
+
+| ms | p50 | p99 | The slowest group's median: sealed | On two replicas | Synced on two | A node's messages a second |
+|---|---|---|---|---|---|---|
+| The floor, three runs; the last with files in memory | 7.2, 8.8, 7.2 | 18, 28, 61 | | | | |
+| The fleet, whose lateness is 2 | 24.1 | 208 | 10.0 | 12.0 | 16.9 | 2,080 |
+| Without chains | 24.6 | 233 | 5.3 | 9.9 | 16.5 | 1,575 |
+| The same, with files in memory | 15.3 | 133 | 5.2 | 10.4 | 11.0 | 1,595 |
+
+The messages are only batches, rows, reads and replies. A quarter are rows between peers, which follow 13 evictions a second in each group.
+The tail is the syncs of a few hosts, often at the same moment on two replicas of a group. We suspected our own writes, so a small program on all 30 nodes synced 52 kB every 4 ms, both through the cache and with `O_DIRECT`.
+The two took the same time, from 0.4 ms on the best host to 4 on the worst. Writing and syncing 6 MB beside it each second, at once or in paced pieces, changed neither. So neither direct writes nor paced blocks were built.
