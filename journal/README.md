@@ -50,6 +50,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [The outbox](the-outbox.md) | How is catching up made cheap? | Batches are cut through an outage, and are spooled as they are. |
 | [Quick causes](quick-causes.md) | How few messages can a link take? | Two, if the cause's replicas report to the effect's gateway. |
 | [Classes](classes.md) | How does a slow source stop delaying the others? | Each class has its own lateness and groups, on the same nodes. |
+| [No collapse](no-collapse.md) | Why did one hiccup leave a full machine behind for good? | Overdue rewriting took half of it at the live priority. Old pictures, a standby's look-ups and chains each cost more the further they were behind. |
 | [Catching up](catching-up.md) | Why did a busy cluster stay behind? | Eight loops made being behind dearer, such as starved learners and tiny batches. |
 | [Runs in the gateway](runs-in-the-gateway.md) | Does finding streaks as records come make a gateway cheap? | It gains 2 to 10%. |
 | [One copy, and verdicts in runs](one-copy-and-runs-of-verdicts.md) | What is left to take off a gateway's records and turns? | About 6%. The rest is misses of the cache, and wake-ups for acks. |

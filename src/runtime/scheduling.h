@@ -107,9 +107,10 @@ class PriorityLoan {
   static void give_way();
 
  private:
+  double take_share(Duration elapsed);  // Of a core, that it was owed since the last call.
   void lend(bool wanted);
 
-  Duration patience_;              // It may first go without a core for this long.
+  Lane lane_;
   std::atomic<pid_t> worker_ = 0;  // Once it is set, so are the next two.
   clockid_t clock_{};
   int own_policy_ = 0;
@@ -117,7 +118,8 @@ class PriorityLoan {
   bool had_work_ = false;
   Uptime counted_to_ = long_ago;
   Duration ran_{};  // By then.
-  Duration owed_{};
+  Duration lender_ran_{};
+  Duration short_for_{};  // It is owed its share of so much time.
 };
 
 // Lends the live priority to an ordinary thread of this process, and returns once it is taken back.

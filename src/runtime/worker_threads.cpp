@@ -190,7 +190,7 @@ void WorkerThreads::finish_inline_jobs() {
 
 Uptime WorkerThreads::lend_priority(Uptime now, bool held) {
   Uptime next = never;
-  for (const Lane lane : {Lane::archive, Lane::query, Lane::upkeep}) {
+  for (const Lane lane : {Lane::archive, Lane::query, Lane::upkeep, Lane::keys}) {
     const std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(lane));
     if (thread) next = std::min(next, thread->review_loan(now, held));
   }

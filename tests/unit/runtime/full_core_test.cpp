@@ -103,6 +103,39 @@ TEST(FullCore, AWorkerThatKeepsUpBorrowsNothingHoweverSmallItsShare) {
   EXPECT_TRUE(borrows_within(900ms));
 }
 
+// Ten nodes on a core cannot each have a quarter of it, and would take half from their live
+// threads.
+TEST(FullCore, TheUpkeepIsOwedNoMoreThanHalfOfWhatItsLiveThreadTakes) {
+  if (!LivePriority().held()) GTEST_SKIP() << "real-time priority is not granted here";
+  PriorityLoan loan(Lane::upkeep);
+  std::atomic<pid_t> worker = 0;
+  std::atomic<int> rounds_due = 0;
+  const auto work_for = [](Duration span) {
+    const auto cpu_time = [] {
+      timespec time{};
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+      return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+    };
+    for (const Duration end = cpu_time() + span; cpu_time() < end;) continue;
+  };
+  const std::jthread thread([&](const std::stop_token& stop) {
+    loan.begin();
+    worker = gettid();
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      for (; rounds_due > 0; --rounds_due) work_for(4ms);
+    }
+  });
+  ASSERT_TRUE(eventually([&] { return worker != 0; }));
+  // In each 100 ms, the live thread has 4% of a core, and the upkeep as much.
+  for (Uptime now = steady_now(), end = now + 3s; now < end; now += 100ms) {
+    ++rounds_due;
+    work_for(4ms);
+    ASSERT_TRUE(eventually([&] { return rounds_due == 0; }));
+    loan.review(now, true);
+    ASSERT_NE(sched_getscheduler(worker) & ~SCHED_RESET_ON_FORK, SCHED_RR);
+  }
+}
+
 // A job that sleeps gets as little of a core as one that live threads crowd out.
 TEST(FullCore, AStarvedWorkerThatAFrontierMayWaitForBorrowsThePriority) {
   if (!LivePriority().held()) GTEST_SKIP() << "real-time priority is not granted here";
