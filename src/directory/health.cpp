@@ -112,9 +112,11 @@ Result<> check_not_restoring(const Catalog& catalog, const Group& group) {
 }
 
 std::optional<FeatureLevel> level_of(std::string_view version) {
+  if (version == release_version()) return own_level;
   const std::pair<int, int> release = release_in(version);
   if (release < std::pair(0, 8)) return std::nullopt;
-  return release == std::pair(0, 8) ? FeatureLevel::release_0_8 : FeatureLevel::release_0_9;
+  if (release == std::pair(0, 8)) return FeatureLevel::release_0_8;
+  return release == std::pair(0, 9) ? FeatureLevel::release_0_9 : FeatureLevel::release_0_10;
 }
 
 FeatureLevel level_reached(const GroupStatus& status) {

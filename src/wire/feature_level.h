@@ -9,8 +9,9 @@ namespace freezeframe {
 enum class FeatureLevel : std::uint16_t {
   release_0_8,  // That release sends no level, which reads as this.
   release_0_9,
+  release_0_10,
 };
 
-constexpr FeatureLevel own_level = FeatureLevel::release_0_9;
+constexpr FeatureLevel own_level = FeatureLevel::release_0_10;
 
 }  // namespace freezeframe
