@@ -84,7 +84,14 @@ Result<QueryAnswer> whole_answer(Sources& sources, BatchReader& reader, const Qu
 // For work that reads only the log, where no file can vanish.
 constexpr auto never_again = [](auto&&) { CHECK(false, "a read of the log blamed the tree"); };
 
-// The least instant that a read with late records is about.
+// The span's records are kept. Its ends count as they do for those.
+Result<> check_has_late_view(const Base& base, Hold span) {
+  const auto lacking = std::ranges::lower_bound(base.late.incomplete, span.from, {}, &Hold::to);
+  if (lacking == base.late.incomplete.end() || covers(base.kept_with_late_view(), span)) return {};
+  return fail(ErrorCode::expired, "the late records up to @{} are past the retention",
+              lacking->to.time_since_epoch().count());
+}
+
 }  // namespace
 
 template <class T, class Work, class Again>
@@ -303,13 +310,12 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
   if (revision && base.late.through < base.at()) {
     return fail(ErrorCode::overloaded, "it is indexing its late log after an upgrade");
   }
-  for (const Hold& span : base.late.incomplete) {
-    if (!revision || span.from > instant_needed(query) || span.to < span_of(query).from) continue;
-    return fail(ErrorCode::expired, "the late records up to @{} are past the retention",
-                span.to.time_since_epoch().count());
-  }
+  // One that gives only the last id shows no late record, and its instant is not the one asked for.
+  const auto* picture = std::get_if<PictureQuery>(&query);
+  const bool shows_late = revision && (picture == nullptr || !picture->last_only);
+  if (shows_late) TRY(check_has_late_view(base, span_of(query)));
   // Of the entries from before a span, only those that its own revisions can show are kept.
-  if (const auto* picture = std::get_if<PictureQuery>(&query); picture && !picture->last_only) {
+  if (shows_late && picture != nullptr) {
     const Hold& span = *std::ranges::lower_bound(base.kept, picture->at, {}, &Hold::to);
     if (*revision < span.from) {
       return fail(ErrorCode::expired, "revision @{} is past the retention; they start at @{}",

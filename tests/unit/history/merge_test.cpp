@@ -217,6 +217,35 @@ TEST_F(Merge, CatchingUpKeepsBlocksThatNoPeerHas) {
   expect_everything();
 }
 
+// A quiet group's edge stays at the base that it took, where a span without its late view ends.
+TEST_F(Merge, AHeldSpanKeepsItsLateViewBesideOneThatLacksIt) {
+  const Hold hold{event - 50ms, event + 50ms};
+  rig.configure(keeping(std::nullopt, 1, {hold}));
+  first.configure(keeping(500ms, 2, {hold}));
+  truth.configure(keeping(std::nullopt, 1));
+  for (Rig* each : {&rig, &first, &truth}) live(*each, 1s);
+  Config config = keeping(std::nullopt, 3, {hold});
+  config.bound = end = start + 4s;
+  config.streams = {{.id = stream, .slot = Slot{1}, .floor = start, .cut = first->held(stream)}};
+  for (Instant at = start + 1s; at <= end; at += period) {
+    for (Rig* each : {&first, &truth}) (*each)->settle(at, at);
+    first.run(period);
+  }
+  for (Rig* each : {&first, &rig}) each->configure(config);
+  rig->copy_base(first.node, &config);
+  rig.run_with({&first}, 5s);
+  rig->settle(end, end);
+  ASSERT_FALSE(base_of(rig).late.incomplete.empty());
+  ASSERT_EQ(base_of(rig).late.incomplete.back().to, rig->base());
+
+  for (const Instant at : {hold.from, event, hold.to}) {
+    EXPECT_TRUE(has_late_view(rig, at));
+    // A reader asks this first, to learn whether its catalogue is new enough.
+    EXPECT_TRUE(rig.ask(PictureQuery{.at = at, .last_only = true, .revision = end - 1ns}));
+  }
+  EXPECT_FALSE(has_late_view(rig, hold.to + 1ns));
+}
+
 // It has just started, so it knows of no frontier.
 TEST_F(Merge, AReplicaWithNoBaseKeepsTheHeldSpanOfItsLog) {
   rig.shape.log_bytes = rig.shape.brief_log_bytes = rig.shape.checkpoint_bytes = 1 << 20;
