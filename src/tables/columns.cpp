@@ -96,6 +96,21 @@ void for_each_part(Rows::Specs specs, Visit visit) {
   }
 }
 
+// The values of those rows have been copied, from row `at` on, and still count from the other's
+// texts.
+void append_texts(ColumnData& to, std::size_t at, const ColumnData& from, std::size_t first,
+                  std::size_t more) {
+  constexpr std::size_t size = sizeof(std::uint32_t);
+  const auto end_before = [&](std::size_t row) {
+    return row == 0 ? 0 : load<std::uint32_t>(from.values.span().data() + (row - 1) * size);
+  };
+  const std::uint32_t start = end_before(first);
+  const auto shift = static_cast<std::uint32_t>(to.texts.size() - start);
+  for (std::size_t row = 0; row < more; ++row)
+    store<std::uint32_t>(to.values.data() + (at + row) * size, end_before(first + row + 1) + shift);
+  to.texts.append(from.texts.span().data() + start, end_before(first + more) - start);
+}
+
 void gather(const std::uint8_t* from, std::size_t size, std::span<const std::uint32_t> rows,
             std::uint8_t* __restrict to) {
   if (size > sizeof(std::uint64_t) || !std::has_single_bit(size)) {
@@ -196,6 +211,10 @@ void Rows::append(Specs specs, const Rows& from, std::size_t first, std::size_t 
     const ByteSpan bytes = (from.columns[place].*part).span().subspan(first * size, more * size);
     (columns[place].*part).append(bytes.data(), bytes.size());
   });
+  for (std::size_t place = 0; place < specs.size(); ++place) {
+    if (specs[place].type == ColumnType::text)
+      append_texts(columns[place], count, from.columns[place], first, more);
+  }
   count += more;
 }
 

@@ -109,8 +109,10 @@ struct Rows {
   void reserve(Specs specs, std::size_t more);
   void extend(Specs specs, std::size_t more);  // With any values.
   void overwrite(Specs specs, std::size_t first, const Rows& from);
-  void append(Specs specs, const Rows& from, std::size_t first, std::size_t more);
   void append(Specs specs, const Rows& from, std::span<const std::uint32_t> rows);
+
+  // This is for any columns.
+  void append(Specs specs, const Rows& from, std::size_t first, std::size_t more);
 
   std::size_t count = 0;
   std::vector<ColumnData> columns;

@@ -207,10 +207,6 @@ Result<std::size_t> stream_rows(const RangeRead& read, const RecordTable& table,
     count(rows.count);
     return batches.add(rows);
   };
-  // Rows with texts of any length cannot be split.
-  const bool splits_pages =
-      batches.is_exact() &&
-      std::ranges::count(table.specs(), ColumnType::text, &ColumnSpec::type) == 0;
   Rows part(table.specs().size());
   const auto add_part = [&](Rows&) -> Result<> {
     TRY(batches.add(part));
@@ -219,7 +215,7 @@ Result<std::size_t> stream_rows(const RangeRead& read, const RecordTable& table,
   };
   const auto add_page = [&](const Records& page) {
     count(page.size());
-    if (splits_pages) return table.stream({page}, part, add_part, 0);
+    if (batches.is_exact()) return table.stream({page}, part, add_part, 0);
     return table.stream(
         {page}, batches.open, [&](Rows&) { return batches.flush_if_full(); }, 0);
   };
