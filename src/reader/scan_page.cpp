@@ -70,6 +70,12 @@ Result<std::shared_ptr<ScanPage>> check_page(const Question& asked, const Answer
                                              const std::vector<bool>& left_out) {
   const RangeQuery& query = range_of(asked.query);
   const auto* range = std::get_if<RangeAnswer>(&answer.content.body);
+  const auto* late = std::get_if<LateQuery>(&asked.query);
+  if (range == nullptr && late != nullptr && late->want == LateQuery::Want::logged_entries) {
+    return fail(ErrorCode::unavailable,
+                "node {} runs release 0.8.0, which is too old to feed late records. Upgrade it",
+                raw(answer.from));
+  }
   if (range == nullptr) return malformed(answer);
   auto page = std::make_shared<ScanPage>();
   page->after = *std::max(query.after, {storage::position_through(query.from)});
@@ -82,9 +88,8 @@ Result<std::shared_ptr<ScanPage>> check_page(const Question& asked, const Answer
     TRY(list_runs(*range->runs, left_out, *page));
     return page;
   }
-  const bool is_late = std::holds_alternative<LateQuery>(asked.query);
   if (!page->records.parse(range->records.span()) ||
-      range->reasons.size() != (is_late ? page->records.size() : 0)) {
+      range->reasons.size() != (late != nullptr ? page->records.size() : 0)) {
     return malformed(answer);
   }
   page->bytes = range->records;
