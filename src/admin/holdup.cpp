@@ -78,12 +78,36 @@ bool is_roster_known(const Survey& survey, const Group& group, const GroupStatus
          });
 }
 
+bool is_taken_on_trust(const ReplicaStatus* replica) {
+  return is_intact(replica) && replica->config && replica->config->settings.trusts_disks;
+}
+
+// S6. They need not wait for the third replica.
+bool has_trusted_majority(const Group& group, const GroupStatus& status) {
+  return replicas_where(group, status, is_taken_on_trust).size() >= majority;
+}
+
 // I6. A replica whose disk does not count: an empty one, or else one that may be old.
-GroupStatus::const_iterator find_canvasser(const GroupStatus& status) {
-  const auto found = std::ranges::min_element(status, {}, [](const auto& each) {
-    return std::pair(!each.second.uncanvassed, each.second.intact);
+// S6. Disks that are trusted need one canvass between them, and none beside the third replica.
+GroupStatus::const_iterator find_canvasser(const Group& group, const GroupStatus& status) {
+  const auto has_canvassed = [](const ReplicaStatus* replica) {
+    return is_intact(replica) && !replica->uncanvassed;
+  };
+  const bool are_cleared = has_trusted_majority(group, status) &&
+                           (replicas_where(group, status, is_out).empty() ||
+                            !replicas_where(group, status, has_canvassed).empty());
+  const auto is_in_the_way = [&](const ReplicaStatus& replica) {
+    return replica.uncanvassed && !(are_cleared && replica.intact && !replica.uncanvassed->empty());
+  };
+  const auto found = std::ranges::min_element(status, {}, [&](const auto& each) {
+    return std::pair(!is_in_the_way(each.second), each.second.intact);
   });
-  return found != status.end() && found->second.uncanvassed ? found : status.end();
+  return found != status.end() && is_in_the_way(found->second) ? found : status.end();
+}
+
+std::string_view why_it_canvasses(const ReplicaStatus& replica) {
+  if (is_taken_on_trust(&replica)) return "may have been given up while it was away";
+  return replica.intact ? "cannot show that its disk is not an old one" : "has lost its disk";
 }
 
 Holdup held_by_canvass(const Group& group, NodeId canvasser, const ReplicaStatus& replica,
@@ -101,8 +125,8 @@ Holdup held_by_canvass(const Group& group, NodeId canvasser, const ReplicaStatus
           .nodes = silent.empty() ? Nodes{canvasser} : silent,
           .why = fmt::format(
               "{} waits, because node {} {}, and {}{}", describe_group(group.id), raw(canvasser),
-              replica.intact ? "cannot show that its disk is not an old one" : "has lost its disk",
-              reason, can_trust ? ". Failing that, run `freezeframe recover --trust-disks`" : "")};
+              why_it_canvasses(replica), reason,
+              can_trust ? ". Failing that, run `freezeframe recover --trust-disks`" : "")};
 }
 
 // Enough are verified, but no two of them hear each other.
@@ -140,7 +164,7 @@ Holdup without_majority(const Survey& survey, const Group& group, const GroupSta
                 "no node that answers has the directory, so it can only be on {}. Bring {} back",
                 describe_nodes(out), out.size() == 1 ? "it" : "them")};
   }
-  if (!out.empty()) {
+  if (!out.empty() && !has_trusted_majority(group, status)) {
     return {.group = group.id,
             .kind = Kind::replica,
             .nodes = out,
@@ -153,12 +177,14 @@ Holdup without_majority(const Survey& survey, const Group& group, const GroupSta
     return !is_intact(replica) &&
            (replica == nullptr || replica->role != ReplicaStatus::Role::retired);
   });
-  if (const auto canvasser = find_canvasser(status);
+  if (const auto canvasser = find_canvasser(group, status);
       canvasser != status.end() && spoiled.size() < majority)
     return held_by_canvass(group, canvasser->first, canvasser->second, can_trust);
   if (group.state == Group::State::forming || spoiled.size() < majority ||
       !is_roster_known(survey, group, status)) {
-    const Nodes late = replicas_where(group, status, is_unverified);
+    const Nodes late = replicas_where(group, status, [](const ReplicaStatus* replica) {
+      return !is_out(replica) && is_unverified(replica);
+    });
     return {.group = group.id,
             .kind = Kind::replica,
             .nodes = late,
@@ -402,8 +428,9 @@ bool trusting_disks_would_help(const Group& group, const GroupStatus& status) {
   if (is_cut_apart(group, status) || is_open_archive(group, status)) return false;
   const std::size_t out = replicas_where(group, status, is_out).size();
   const std::size_t intact = replicas_where(group, status, is_intact).size();
-  const bool recovers_by_itself =
-      out == 0 && intact >= majority && find_canvasser(status) == status.end();
+  const bool recovers_by_itself = (out == 0 || has_trusted_majority(group, status)) &&
+                                  intact >= majority &&
+                                  find_canvasser(group, status) == status.end();
   return lacks_majority(group, status) && !recovers_by_itself &&
          group.roster.size() >= majority + out && intact > 0;
 }

@@ -63,6 +63,24 @@ TEST_F(Diagnose, OneWrongClockOrOneDeadReplicaHoldsNothing) {
   EXPECT_THAT(diagnosis().warnings, Contains(HasSubstr("no answer from node 2")));
 }
 
+TEST_F(Diagnose, DisksThatAreTrustedAfterABlackoutNeedNoForce) {
+  const Group& dark = *survey.catalog->find(group);
+  GroupStatus& status = survey.status[group];
+  status.erase(NodeId{2});
+  for (auto& [node, each] : status) {
+    each.role = ReplicaStatus::Role::recovering;
+    each.intact = each.config->settings.trusts_disks = true;
+  }
+  replica(0).uncanvassed = {NodeId{2}, NodeId{3}, NodeId{4}};
+  EXPECT_FALSE(trusting_disks_would_help(dark, status));
+  EXPECT_EQ(holdup_of(survey, dark).value().why, "group 0 waits for nodes 0 and 1 to catch up");
+
+  replica(1).uncanvassed = replica(0).uncanvassed;
+  EXPECT_TRUE(trusting_disks_would_help(dark, status));
+  EXPECT_THAT(holdup_of(survey, dark).value().why,
+              testing::AllOf(HasSubstr("may have been given up"), HasSubstr("freezeframe strike")));
+}
+
 TEST_F(Diagnose, NoRecoveryIsForcedBesideANodeThatIsStillHeard) {
   const Group& forced = *survey.catalog->find(group);
   survey.nodes[NodeId{2}].running = false;
