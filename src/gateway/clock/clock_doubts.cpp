@@ -34,13 +34,17 @@ void ClockDoubts::on_adopted(SensorId sensor) {
 }
 
 void ClockDoubts::on_reading(const OwnClock& clock, const OwnClock::Reading& reading) {
-  // A script's records do not outvote the nodes, and an archive has no clock.
-  if (context_.policy.times_by_own_clock || context_.dataset->archive) {
+  if (context_.dataset->archive) {  // It has no clock.
     standing_ = Standing::borne_out;
     return;
   }
   if (!provisional_.empty() && clock.confirmed()) settle_provisional();
-  if (reading.disputed_since) return on_dispute(*reading.disputed_since, reading.moved);
+  // A script's records have the times of its wall clock. So they are false if that drifts away and
+  // takes this clock along, but not if this clock alone was wrong, and is set right.
+  const bool is_set_right = context_.policy.times_by_own_clock &&
+                            std::chrono::abs(reading.moved) > context_.dataset->max_skew;
+  if (reading.disputed_since && !is_set_right)
+    return on_dispute(*reading.disputed_since, reading.moved);
   if (!clock.was_borne_out()) return;
   if (standing_ == Standing::unproven) {
     first_arrival_ = earliest_arrival_;

@@ -75,6 +75,32 @@ TEST_F(Doubts, AFastGatewayWithOneFastDeviceSavesNoFrameAtItsFalseTimeUnmarked) 
   EXPECT_LT(doubts.size(), 8U);
 }
 
+TEST_F(Doubts, AScriptWhoseClockDriftsAheadSavesNoRecordAtItsFalseTimeUnmarked) {
+  gateway = &rig.add_gateway({sensor}, {});
+  Duration& error = gateway->seat.clock_error;
+  std::map<std::uint64_t, Duration> errors;
+  rig.run_rounds(6000, [&](std::uint64_t seq) {
+    error += 50us;
+    errors[seq] = error;
+    gateway->send({sensor, seq, rig.now() + error});
+  });
+  rig.run_for(1s);
+  const Records stored = rig.stored();
+  std::size_t false_times = 0;
+  for (std::size_t row = 0; row < stored.size(); ++row) {
+    if (errors.at(stored.seq[row]) <= 150ms) continue;
+    ++false_times;
+    ASSERT_TRUE(is_in_doubt(stored.stamp[row])) << row;
+  }
+  EXPECT_GT(false_times, 0U);
+}
+
+TEST_F(Doubts, AScriptWithARightClockHasNone) {
+  gateway = &rig.add_gateway({sensor}, {});
+  rig.run_rounds(2000, [&](std::uint64_t seq) { gateway->send({sensor, seq, rig.now()}); });
+  EXPECT_TRUE(gateway->core().take_doubts().empty());
+}
+
 TEST_F(Doubts, AGatewayThatTheNodesSetRightAtItsStartHasNone) {
   start(300ms);
   rig.run_rounds(2000, [&](std::uint64_t seq) { gateway->send({sensor, seq, rig.now()}); });
