@@ -395,6 +395,13 @@ void GroupWriter::start_or_end_streams() {
     group_.stream.leave(take_still_absent());
     on_closed();
   }
+  // The seal has yet to pass the move, so the absence is noted from before that.
+  if (wanted && has(StreamReason::absent_arrival) && group_.stream.is_open()) {
+    RARE_PATH("gateway: a script brings an absence along");
+    group_.stream.leave(take_still_absent());
+    on_closed();
+  }
+  set(StreamReason::absent_arrival, false);
   if (wanted && group_.stream.has_hidden_an_absence()) {
     group_.stream.leave();
     on_closed();
@@ -611,6 +618,21 @@ void GroupWriter::expect_after(std::uint32_t index, Instant after) {
   group_.drafts.open().hurry();
 }
 
+void GroupWriter::expect_arrival(std::uint32_t index, Instant after, bool absent) {
+  expect_absent(index, absent);
+  if (absent) set(StreamReason::absent_arrival, true);
+  pass_arrival(after);
+}
+
+// L6. The group that the sensor leaves may have made every revision before the move final, while
+// this one is still far behind. A move that a wrong clock has put far ahead must not pin the log.
+void GroupWriter::pass_arrival(Instant after) {
+  const Instant past = std::min(after, context_.clock + context_.dataset->max_skew) + 1ns;
+  past_arrivals_ = std::max(past_arrivals_, past);
+  group_.stream.set_past_arrivals(past_arrivals_);
+  group_.side.set_past_arrivals(past_arrivals_);
+}
+
 // Each note has all that the sensor's next writer needs, and a batch has a limit.
 bool GroupWriter::has_room_for_a_move() const {
   constexpr std::size_t moves_per_batch = 1024;
@@ -668,6 +690,7 @@ void GroupWriter::receive(std::uint32_t index, Migrant migrant) {
   migrant.state.presence = Presence::here;
   migrant.state.unsure_until = context_.now.steady;
   watch_.doubt_after(migrant.state.arrived_after);
+  pass_arrival(migrant.state.arrived_after);
   for (Held& held : migrant.waiting) take(index, std::move(held));
   sensors.put_in(index, std::move(migrant));
   if (seamless) return sealer_.note_arrival(index);

@@ -28,6 +28,7 @@ enum class StreamReason : std::uint8_t {
   room,   // Have one, so that the frontier waits for sensors that are yet to come.
   awaited_sensor,  // Keep it, since a sensor is to move here.
   barred_move,     // Replace it, since another writer needs one of its claims.
+  absent_arrival,  // Replace it, so that the group notes the absence of a sensor that moves here.
   old_names,       // Have none, so that records which wait for a newer catalogue hold no frontier.
 };
 
@@ -130,6 +131,10 @@ class GroupWriter final : public Writer {
   // The sensor, which is expected, will have no record here at or before `after`.
   void expect_after(std::uint32_t index, Instant after);
 
+  // Its move here is being noted, at that instant. It is `absent` if a script has found it with no
+  // gateway, and has saved no record of it.
+  void expect_arrival(std::uint32_t index, Instant after, bool absent);
+
   // ---- State ----
 
   SealHolds& holds() { return group_.holds; }
@@ -167,6 +172,8 @@ class GroupWriter final : public Writer {
   void replay(Offer& offer, Instant stamp, const Arrival& arrival);
   void tend_outbox();
 
+  void pass_arrival(Instant after);
+
   bool has(StreamReason reason) const { return stream_reasons_[raw(reason)]; }
   bool is_quiet() const;
   bool expects_times() const;
@@ -200,6 +207,7 @@ class GroupWriter final : public Writer {
   std::vector<Departure> departures_;
   Instant floor_ = beginning_of_time;  // The seal, when the sensors were last loaded.
   Instant acked_seal_ = beginning_of_time;
+  Instant past_arrivals_ = beginning_of_time;
   Uptime filled_at_ = long_ago;        // The last draft that was cut for being full.
   std::uint64_t left_in_backlog_ = 0;  // By the last replay.
   Uptime kept_open_until_ = long_ago;

@@ -226,7 +226,7 @@ bool Core::advance(SensorId sensor, Move& move) {
   }
   move.after = after;
   // The note may take effect though its ack never comes. The new stream then leaves the silence.
-  to.expect_absent(move.to.index, from.writer->is_still_absent(from.index));
+  to.expect_arrival(move.to.index, after, from.writer->is_still_absent(from.index));
   from.live().note_move(from.index, {listed.group, after});
   return false;
 }

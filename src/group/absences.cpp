@@ -18,7 +18,8 @@ constexpr std::size_t former_bytes_max = 128 << 10;
 constexpr std::size_t whole_lists_max = 4;
 constexpr std::size_t span_bytes = sizeof(std::uint32_t) + sizeof(Hold);
 
-std::size_t bytes_of(std::size_t sensors) { return sizeof(Absence) + sensors * sizeof(SensorId); }
+// As every release counts it.
+std::size_t bytes_of(std::size_t sensors) { return 48 + sensors * sizeof(SensorId); }
 
 // As encoded, with no span.
 std::size_t bytes_of(const FormerAbsences& former) {
@@ -85,7 +86,7 @@ void add_former(Config& config, const Absence& absence) {
 void end_among(Config& config, const std::vector<SensorId>& sensors, const auto& end) {
   std::vector<Absence> absences;
   for (const Absence& absence : config.absences) {
-    Absence ending{{}, absence.from, absence.to, absence.until_record};
+    Absence ending{{}, absence.from, absence.to, absence.until_record, absence.reach};
     Absence rest = ending;
     for (const SensorId sensor : absence.sensors) {
       const bool ends = absence.to == end_of_time && std::ranges::binary_search(sensors, sensor);
@@ -157,22 +158,24 @@ void begin_absence(Config& config, const Stream& stream) {
 
 void begin_absence(Config& config, const Stream& stream, std::vector<SensorId> among) {
   std::ranges::sort(among);
-  Absence absence{{}, stream.cut.seal};
+  Absence absence{.from = stream.cut.seal, .reach = stream.reach};
   std::ranges::set_intersection(stream.claims, among, std::back_inserter(absence.sensors));
   if (absence.sensors.empty()) return;
   end_among(config, absence.sensors, [&](Absence earlier, std::vector<Absence>& absences) {
-    const Instant to = earlier.until_record ? absence.from : end_of_time;
+    // The record that ended it may be past the seal.
+    const Instant to = earlier.until_record ? std::max(absence.from, stream.reach) : end_of_time;
+    if (earlier.until_record) absence.reach = std::max(absence.reach, earlier.from);
     add_until(to, std::move(earlier), absences);
   });
   config.absences.push_back(std::move(absence));
   pack_absences(config);
 }
 
-void note_found_absent(Config& config, Stream& stream) {
+void note_found_absent(Config& config, Stream& stream, Instant past_arrivals) {
   end_among(config, stream.claims, [&](Absence absence, std::vector<Absence>& absences) {
     if (absence.until_record) return absences.push_back(std::move(absence));
     std::ranges::copy(absence.sensors, std::back_inserter(stream.found_absent));
-    const Instant claimed = std::max(absence.from, stream.cut.seal);
+    const Instant claimed = std::max({absence.from, stream.cut.seal, absence.reach, past_arrivals});
     add_until(claimed, absence, absences);
     if (config.level >= FeatureLevel::release_0_9)
       absences.push_back({std::move(absence.sensors), claimed, end_of_time, true});

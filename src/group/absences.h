@@ -14,8 +14,8 @@ void begin_absence(Config& config, const Stream& stream);
 void begin_absence(Config& config, const Stream& stream, std::vector<SensorId> among);
 
 // Once a script's stream has claimed more sensors. It may save nothing, and only a reader can tell.
-// So their absences go on `until_record`.
-void note_found_absent(Config& config, Stream& stream);
+// So their absences go on `until_record`, from past their last writers' records and their arrivals.
+void note_found_absent(Config& config, Stream& stream, Instant past_arrivals = beginning_of_time);
 
 // The same for a named gateway's stream. Its writer heard nothing before it `started`, which is
 // past its floor if the frontier stood still meanwhile.

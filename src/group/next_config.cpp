@@ -25,8 +25,9 @@ void trim(Config& config, const Reports& reports) {
     if (stream.closed) continue;
     for (const auto& [node, report] : reports) {
       const Report::Entry* entry = entry_for(report, stream.id);
-      if (entry != nullptr && means_same(report, stream))
-        stream.cut = std::max(stream.cut, entry->held);
+      if (entry == nullptr || !means_same(report, stream)) continue;
+      stream.cut = std::max(stream.cut, entry->held);
+      stream.reach = std::max(stream.reach, entry->reach);
     }
   }
 }

@@ -74,7 +74,8 @@ bool allow_side_streams(Config& config) {
 }
 
 void note_claims(Config& config, Stream& stream, const Open& open, Instant started) {
-  if (open.run == 0 && !open.after_silence) return note_found_absent(config, stream);
+  if (open.run == 0 && !open.after_silence)
+    return note_found_absent(config, stream, open.past_arrivals);
   end_absences(config, stream, started);
 }
 

@@ -74,7 +74,8 @@ void Terms::report(Now now) {
       const bool folded = stream.closed && state_.store.beneath_base(stream.id) >= stream.cut.count;
       const bool own = report.term.proposer == state_.self;
       const Duration silent_for = own ? silence_.of(stream.id) : silence_.unheard_for(stream.id);
-      report.entries.push_back({stream.id, state_.held(stream), silent_for, folded});
+      report.entries.push_back(
+          {stream.id, state_.held(stream), silent_for, folded, state_.store.reach(stream.id)});
       stream.split |= state_.split.contains(stream.id);
       if (stream.slot == clock_slot || folded) continue;
       const std::size_t count_max =

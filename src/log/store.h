@@ -94,6 +94,9 @@ class Store {
   virtual LastBatches last_batches(StreamId stream, std::size_t count_max,
                                    bool from_base) const = 0;
 
+  // The greatest seal or stamp of those that are held above the base.
+  virtual Instant reach(StreamId stream) const = 0;
+
   // Held batches from `first` on, about `bytes_max` of them but at least one. Gives `expired` if
   // the first is beneath the base, and none if it is not held. `done` may run inside the call.
   virtual void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,

@@ -143,6 +143,10 @@ class StoredHistory final : public History {
   LastBatches last_batches(StreamId stream, std::size_t count_max, bool from_base) const override {
     return store_.index.last_batches(stream, count_max, from_base);
   }
+  Instant reach(StreamId stream) const override {
+    const BatchRef* last = store_.index[stream].find(store_.index[stream].held.count);
+    return last != nullptr ? last->reach : beginning_of_time;
+  }
 
   void read_batches(StreamId stream, std::uint64_t first, std::size_t bytes_max,
                     Done<std::vector<Batch>> done) override {
@@ -409,7 +413,9 @@ class StoredHistory final : public History {
     const bool looks_for_room = awaits_room && now.steady >= next_full_tick_;
     if (looks_for_room) next_full_tick_ = now.steady + timing::full_tick;
     upkeep_is_due_ |= looks_for_room;
-    if (thorough || looks_for_room ||
+    // A newcomer that its copy fills must say so before it says that it has every file.
+    const std::uint64_t copied = copier_.backfill().fetched_bytes() + store_.adoptions;
+    if (std::exchange(copied_, copied) != copied || thorough || looks_for_room ||
         store_.log.written_bytes() > measured_at_ + store_.shape.reserve_bytes / 8) {
       measure_free_bytes();
     }
@@ -503,6 +509,7 @@ class StoredHistory final : public History {
   const std::uint64_t reserve_bytes_;
   std::uint64_t free_bytes_;
   std::uint64_t measured_at_ = 0;  // The bytes written by then.
+  std::uint64_t copied_ = 0;       // It rises with each file or base that comes from a peer.
   std::uint64_t free_as_of_ =
       0;  // Those that were on the disk for the last measure that has ended.
   bool measuring_ = false;

@@ -31,7 +31,8 @@ std::span<const Item> those_of(SensorId sensor, const std::vector<Item>& items) 
 
 auto place_of(const Gap& gap) { return std::pair(gap.sensor, gap.from); }
 
-// A script that comes and goes with no record leaves one gap. Two silences of a gateway stay apart.
+// A script that comes and goes with no record leaves one gap. Two silences of a gateway stay apart,
+// unless they overlap.
 std::vector<Silence> joined(std::vector<Silence> silences) {
   using enum Silence::Kind;
   std::erase_if(silences, [](const Silence& each) { return each.from >= each.to; });
@@ -42,7 +43,7 @@ std::vector<Silence> joined(std::vector<Silence> silences) {
     Silence* last = whole.empty() ? nullptr : &whole.back();
     if (last == nullptr || last->sensor != next.sensor || last->to < next.from ||
         last->kind == ended_by_record ||
-        (last->kind == of_a_gateway && next.kind == of_a_gateway)) {
+        (last->kind == of_a_gateway && next.kind == of_a_gateway && last->to == next.from)) {
       whole.push_back(next);
     } else if (next.to >= last->to) {
       last->to = next.to;

@@ -138,6 +138,12 @@ Open StreamWriter::opening() const {
 
 void StreamWriter::send(Instant seal, Body body, Now now, Duration age) {
   CHECK(state_ == State::open && !finishing_, "a batch needs an open stream");
+  if (std::max(seal, greatest_sent_) < open_.past_arrivals && !body.bytes.empty() &&
+      config_->level >= FeatureLevel::release_0_10) {
+    RARE_PATH("stream: a batch's logging stamp is raised past a move");
+    body.greatest = std::max(body.greatest, open_.past_arrivals);
+  }
+  greatest_sent_ = std::max(greatest_sent_, body.greatest);
   const Batch& batch = unacked_.emplace_back(
       make_batch(stream_, sent_.count + 1, seal, std::move(body), open_.side));
   dropped_.push_back(false);

@@ -83,6 +83,9 @@ class StreamWriter {
   // Changes `still_absent`, in an Open and a Finish.
   void set_still_absent(std::vector<SensorId> sensors) { open_.still_absent = std::move(sensors); }
 
+  // L6. Every rejected record from now on is logged at or past this, and an Open says so.
+  void set_past_arrivals(Instant instant) { open_.past_arrivals = instant; }
+
   // Changes `grace`, likewise.
   void open_with_grace(Duration grace) { open_.grace = grace; }
 
@@ -216,6 +219,7 @@ class StreamWriter {
 
   StreamId stream_{};
   Prefix sent_;
+  Instant greatest_sent_ = beginning_of_time;
   Instant seal_wanted_ = beginning_of_time;  // Of a side stream, by the replicas.
   std::uint64_t acked_ = 0;
   std::uint64_t polls_ = 0;

@@ -27,13 +27,15 @@ constexpr std::uint32_t sensors_max = 4'000'000;
 
 struct Batch {
   StreamId stream{};
-  std::uint64_t number = 0;     // From 1.
-  Instant seal;                 // No later batch of the stream holds a stamp at or before this.
-  Instant least = end_of_time;  // The span of the saved records' stamps, which may reach
-  Instant greatest = beginning_of_time;  // past the seal. Upside down if there are none.
-  std::uint64_t checksum = 0;            // Of all the other fields.
-  SharedBytes body;                      // An encoded BatchContent; empty if that is.
-  bool side = false;                     // Of a side stream, so `seal` is its logging stamp.
+  std::uint64_t number = 0;  // From 1.
+  Instant seal;              // No later batch of the stream holds a stamp at or before this.
+  // They span the saved records' stamps, which may reach past the seal, and are upside down if
+  // there are none. `greatest` may be later still, to raise the stream's logging stamp (L6).
+  Instant least = end_of_time;
+  Instant greatest = beginning_of_time;
+  std::uint64_t checksum = 0;  // Of all the other fields.
+  SharedBytes body;            // An encoded BatchContent; empty if that is.
+  bool side = false;           // Of a side stream, so `seal` is its logging stamp.
 
   Prefix prefix() const { return {number, seal}; }
 };

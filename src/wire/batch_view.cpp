@@ -85,7 +85,7 @@ Result<std::shared_ptr<const BatchView>> BatchView::of(const Batch& batch, bool 
     return fail(ErrorCode::invalid, "batch {} of stream {}: {}", batch.number, raw(batch.stream),
                 view.error().message);
   }
-  if (view->batch_.least != batch.least || view->batch_.greatest != batch.greatest) {
+  if (view->batch_.least != batch.least || view->batch_.greatest > batch.greatest) {
     return fail(ErrorCode::invalid, "batch {} of stream {} misstates the span of its stamps",
                 batch.number, raw(batch.stream));
   }

@@ -119,6 +119,7 @@ struct Stream {
   std::vector<BatchSum> void_batches;  // W5. Whoever has one drops it, and all after it.
   LastBatches reported;                // W4. Only in the config of a Report: what its sender holds.
   std::vector<SensorId> found_absent;  // Sorted. A script's claims that ended an absence.
+  Instant reach = beginning_of_time;   // No record within the cut is stamped past this.
 
   bool takes_from(WriterId sender) const { return writer == sender; }
   bool holds_frontier() const { return !closed && !side; }
@@ -132,6 +133,7 @@ struct Absence {
   Instant from;
   Instant to = end_of_time;
   bool until_record = false;  // A script has the sensors, so it ends at each one's first record.
+  Instant reach = beginning_of_time;  // Their last writers' records may be stamped up to this.
 };
 
 // Absences of the same sensors, all of which have ended.

@@ -34,7 +34,8 @@ struct Open {
   // Set by a named gateway: when its sources began to listen, by its clock, and how long ago.
   Instant listens_since = beginning_of_time;
   Duration listened_for{};
-  std::vector<SensorId> still_absent;  // As in a Finish, of the stream that it `replaces`.
+  std::vector<SensorId> still_absent;         // As in a Finish, of the stream that it `replaces`.
+  Instant past_arrivals = beginning_of_time;  // Just past its writer's last move to this group.
 };
 
 // An absence ends this long before `listens_since`. Otherwise a first record that was on its way
@@ -249,7 +250,8 @@ struct Report {
     StreamId stream{};
     Prefix held;
     Duration silent_for{};
-    bool beneath_base = false;  // It is closed, and wholly beneath the sender's base.
+    bool beneath_base = false;          // It is closed, and wholly beneath the sender's base.
+    Instant reach = beginning_of_time;  // The greatest seal or stamp of what is held.
   };
 
   Term term;

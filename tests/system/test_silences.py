@@ -55,14 +55,16 @@ def test_records_above_the_frontier_count(trio: Cluster, returns: bool) -> None:
     start, early = shifted(door, -20 * SECOND), shifted(door, -3 * SECOND)
     eventually(lambda: trio("at", early, expect=None).returncode == 0)
     if returns:  # Its floor is beneath those records.
-        save(trio, "relay")
+        back = save(trio, "relay")
     first = gaps(trio, start, early)
 
     sleep_until(relay[-1], LATENESS_S)
     whole = gaps(trio, start, relay[-1])
-    assert first == [(sensor, begin, min(end, nanos(early))) for sensor, begin, end in whole
-                     if begin < nanos(early)]
-    assert [gap for gap in first if gap[0] == "door" or not returns] == []
+    assert first == []
+    assert whole == [("door", nanos(door), nanos(relay[-1]))]
+    if returns:
+        assert gaps(trio, relay[-1], back) == [(sensor, nanos(relay[-1]), nanos(back))
+                                               for sensor in ("door", "relay")]
 
 
 def test_a_gap_lasts_until_a_scripts_first_saved_record(trio: Cluster) -> None:
@@ -86,3 +88,16 @@ def test_a_gap_lasts_until_a_scripts_first_saved_record(trio: Cluster) -> None:
         ("door", nanos(end)), ("relay", nanos(first))]
     assert gaps(trio, start, amid) == during
     assert gaps(trio, first, end) == [("door", nanos(first), nanos(end))]
+
+
+def test_a_gap_goes_on_through_a_scripts_move_of_its_sensor(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "other", "--lateness", "20ms")
+    gateway = Script(trio)
+    start = gateway.save("relay")
+    gateway.process.kill()
+    eventually(lambda: gaps(trio, start, "now"))
+    trio("sensors", "relay", "--move-to-class", "other")
+    end = save(trio, "relay")
+    found = gaps(trio, start, end)
+    assert [begin for _, begin, _ in found[1:]] == [until for _, _, until in found[:-1]]
+    assert found[-1][2] == nanos(end)

@@ -8,7 +8,6 @@ import time
 import pytest
 from disks import MB, fill, make_room
 from harness import Cluster, eventually, pause_process
-from known_bugs import known_bug
 from nodes import dead, start_nodes, status
 from python_package import freezeframe as ff
 from usage import MakeCluster, save
@@ -40,7 +39,6 @@ def test_replace_passes_over_a_spare_that_is_full(make_cramped: MakeCluster) -> 
     eventually(lambda: sorted(status(cluster)["groups"][0]["members"]) == [1, 2, 4])
 
 
-@known_bug("a spare can join before it notices that the copy has filled it", "disk of node 3")
 def test_replace_gives_up_a_spare_that_the_copy_fills(make_cramped: MakeCluster) -> None:
     cluster = make_cramped({3: 200}, spares=2)
     cluster("replace", "--after", "2s")

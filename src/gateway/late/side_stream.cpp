@@ -114,7 +114,7 @@ void SideStream::log(Parcel& parcel, Instant frontier) {
 // The replicas would never take a batch that a wrong clock had stamped far ahead, and it cannot be
 // stamped again. They have taken the frontier.
 Instant SideStream::logging_time() const {
-  return std::min(context_.clock, frontier_ + context_.dataset->max_skew);
+  return std::max(std::min(context_.clock, frontier_ + context_.dataset->max_skew), past_arrivals_);
 }
 
 std::uint64_t SideStream::send_all() {

@@ -42,6 +42,9 @@ class SideStream {
            Instant frontier);
   void log(Parcel& parcel, Instant frontier);
 
+  // L6. Every record from now on is logged at or past this.
+  void set_past_arrivals(Instant instant) { past_arrivals_ = instant; }
+
   // Call it when tails are loaded. Keys of records up to that base time may be on their way to the
   // late log, though no tail has them.
   void on_tails() { unlisted_through_ = logged_through_; }
@@ -69,6 +72,7 @@ class SideStream {
   Instant frontier_ = beginning_of_time;        // As last told.
   Instant logged_through_ = beginning_of_time;  // No logged record has a later base time.
   Instant unlisted_through_ = beginning_of_time;
+  Instant past_arrivals_ = beginning_of_time;
   bool finishing_ = false;
   bool of_a_rival_ = false;
   Term opened_in_;

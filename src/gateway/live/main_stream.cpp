@@ -50,7 +50,13 @@ void MainStream::start(std::vector<SensorId> claims, Duration patience, Nonce si
   if (!writer_) asked_at_ = context_.now.steady;
   writer_.emplace(context_.network, std::move(stream));
   writer_->set_still_absent(still_absent_);
+  writer_->set_past_arrivals(past_arrivals_);
   if (context_.run != 0) rank_this_run();
+}
+
+void MainStream::set_past_arrivals(Instant instant) {
+  past_arrivals_ = instant;
+  if (writer_) writer_->set_past_arrivals(instant);
 }
 
 // G3. A later run pushes an earlier aside, and never the other way. A pair, or an earlier release,

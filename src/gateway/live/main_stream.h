@@ -46,6 +46,9 @@ class MainStream {
     still_absent_ = std::move(still_absent);
   }
 
+  // For this stream and all later ones, as in `StreamWriter`.
+  void set_past_arrivals(Instant instant);
+
   // Whether the open stream has any sensor; and whether another writer's holds the frontier too.
   bool has_claims() const;
   bool has_company() const;
@@ -96,6 +99,7 @@ class MainStream {
   Context& context_;
   const GroupId group_;
   std::optional<StreamWriter> writer_;
+  Instant past_arrivals_ = beginning_of_time;
   bool opened_ = false;
   bool closing_ = false;
   std::vector<SensorId> still_absent_;  // Of the stream that it has left.

@@ -25,10 +25,11 @@ class ClassReader {
     rig_.move_sensor(sensor, group);
   }
 
-  Result<Seqs> range(std::uint32_t group, Instant from, Instant to) {
+  Result<Seqs> range(std::uint32_t group, Instant from, Instant to, Revision revision = {}) {
     std::optional<Result<Records>> read;
     reads::ReaderCore& reader = start();
-    reads::Scan::start(reader.gatherer(), RangeQuery{from, to}, [terms = terms_for(group)] {
+    const RangeQuery query{.from = from, .to = to, .revision = revision};
+    reads::Scan::start(reader.gatherer(), query, [terms = terms_for(group)] {
       return terms;
     })->collect([&](Result<Records> records) { read = std::move(records); });
     rig_.run_until([&] { return read.has_value(); }, 20s);
@@ -188,6 +189,41 @@ TEST(MoveToASlowerClass, GivesItsLatenessToARecordFromJustBefore) {
   const ExpectedToFail known("answer.verdict");
   EXPECT_EQ(name_of(answer.verdict), "saved");
 }
+
+// A named gateway's slot, or none for a script; and whether another writer follows the mover.
+using LateRecordAfterAMoveToASlowerClass = testing::TestWithParam<std::tuple<std::string, bool>>;
+
+TEST_P(LateRecordAfterAMoveToASlowerClass, JoinsNoRevisionThatWasFinal) {
+  const auto& [slot, is_followed] = GetParam();
+  Rig rig({.groups = 2, .lateness = 10ms, .slow = 2s});
+  ClassReader reader(rig);
+  const SensorId sensor = rig.add_sensor(0);
+  Station* writer = &rig.add_gateway({sensor}, {.slot = slot});
+  rig.run_for(3s);
+  const Instant old = rig.now() - 20s;
+  ASSERT_EQ(writer->write({sensor, 1, old}).verdict, Verdict::late);
+  rig.run_for(100ms);
+  const Instant revision = rig.now();
+  ASSERT_EQ(reader.range(0, old - 1s, old + 1s, revision), Seqs{1});
+
+  reader.change_class(sensor, 1);
+  rig.run_for(100ms);
+  if (is_followed) {
+    writer->core().finish();
+    ASSERT_TRUE(rig.run_until([&] { return writer->core().finished(); }));
+    writer->kill();
+    writer = &rig.add_gateway({sensor}, {.slot = slot});
+  }
+  ASSERT_EQ(writer->write({sensor, 2, old + 1ms}).verdict, Verdict::late);
+  const Instant later = rig.now();
+  ASSERT_EQ(rig.verdict_in_group({sensor, 1, 2}, 1), Verdict::late);
+  rig.run_for(3s);
+  EXPECT_EQ(reader.range(0, old - 1s, old + 1s, revision), Seqs{1});
+  EXPECT_EQ(reader.range(0, old - 1s, old + 1s, later), (Seqs{1, 2}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Writers, LateRecordAfterAMoveToASlowerClass,
+                         testing::Combine(testing::Values("", "north"), testing::Bool()));
 
 TEST(MoveToAQuickerClass, WaitsForTheOldOneOnlyUpToTheMove) {
   Rig rig({.groups = 2, .lateness = 10ms, .slow = 2s});

@@ -54,6 +54,31 @@ INSTANTIATE_TEST_SUITE_P(Gateways, AfterAnOutageOfBoth,
                          testing::Combine(testing::Bool(), testing::Values(0, -1, -30, 30),
                                           testing::Bool()));
 
+// The next one's floor is beneath its records.
+TEST(ScriptThatDiesWithItsGroup, LeavesASilenceThatNoneOfItsOwnRecordsEnds) {
+  Rig rig({.lateness = 10s});
+  const SensorId relay = rig.add_sensor(0);
+  Station& first = rig.add_gateway({relay}, {});
+  Instant last;
+  for (std::uint64_t seq = 1; seq <= 3; ++seq)
+    ASSERT_EQ(first.write({relay, seq, last = rig.now()}).verdict, Verdict::saved);
+  first.kill();
+  rig.pause_group(0, true);
+  rig.run_for(3s);
+  Station& second = rig.add_gateway({relay}, {}, false);
+  const Instant next = rig.now();
+  const std::uint64_t ticket = second.send({relay, 4, next});
+  rig.pause_group(0, false);
+  ASSERT_EQ(second.answer(ticket).verdict, Verdict::saved);
+
+  const std::vector<Absence> absences = absences_in(rig, 0);
+  ASSERT_FALSE(absences.empty());
+  EXPECT_LT(absences.front().from, last);
+  EXPECT_TRUE(absences.back().until_record);
+  EXPECT_GE(absences.back().from, last);
+  EXPECT_LT(absences.back().from, next);
+}
+
 // Whether the script ends. Otherwise it falls idle.
 class ScriptWhileTheGatewayIsAway : public testing::TestWithParam<bool> {
  protected:
@@ -102,6 +127,21 @@ TEST_P(ScriptWhileTheGatewayIsAway, TakesTheSilenceAlongInAMove) {
   rig.run_for(200ms);
   let_go(script);
   EXPECT_EQ(absent_in(1), std::vector{relay});
+}
+
+TEST_P(ScriptWhileTheGatewayIsAway, LeavesNoInstantAfterAMoveOutOfTheSilence) {
+  Station& script = start_script();
+  const Instant asked = rig.now();
+  rig.move_sensor(relay, 1);
+  rig.run_for(200ms);
+  let_go(script);
+  std::vector<Absence> absences = absences_in(rig, 1);
+  std::ranges::sort(absences, {}, &Absence::from);
+  ASSERT_FALSE(absences.empty());
+  EXPECT_LT(absences.front().from, asked + 20ms);
+  for (std::size_t nth = 1; nth < absences.size(); ++nth)
+    EXPECT_LE(absences[nth].from, absences[nth - 1].to);
+  EXPECT_EQ(absences.back().to, end_of_time);
 }
 
 TEST_P(ScriptWhileTheGatewayIsAway, DoesSoEvenIfItHearsNoAckOfTheMove) {

@@ -77,6 +77,22 @@ TEST_F(Newcomer, FetchesFromNewToOldAndFromBothPeers) {
   traffic.check_all(newcomer);
 }
 
+TEST_F(Newcomer, ThatItsLastFilesFillSaysSoAsSoonAsItHasThem) {
+  take_base();
+  std::uint64_t wanted = 0;
+  for (const auto& [path, bytes] : newcomer.disk.files()) wanted += bytes.size();
+  for (const auto& [path, bytes] : first.disk.files()) {
+    if (path.starts_with("group/history/") && !newcomer.disk.files().contains(path))
+      wanted += bytes.size();
+  }
+  newcomer.disk.set_capacity(wanted + newcomer.shape.reserve_bytes - 1000);
+  newcomer->put_off_backfill(long_ago);
+  for (int turns = 0; turns < 60'000 && !unfetched().empty(); ++turns)
+    newcomer.run_with({&first, &second}, 2ms);
+  ASSERT_TRUE(unfetched().empty());
+  EXPECT_TRUE(newcomer->usage().full);
+}
+
 TEST_F(Newcomer, GoesOnAfterARestartFromAReplicaThatHasLeft) {
   take_base();
   newcomer.restart();

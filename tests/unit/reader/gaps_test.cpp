@@ -60,6 +60,15 @@ TEST(Gaps, AReportThatIsHalfAPeriodOverdueIsMissed) {
               ElementsAre(gap(110, 130, 1), gap(150, 180, 2), gap(180, 200)));
 }
 
+TEST(Gaps, OfAGatewaysSilencesAreJoinedOnlyIfThoseOverlap) {
+  const auto gaps_with = [](std::int64_t second_from) {
+    return Case{.sensor = {}, .absences = {{{}, at(110), at(150)}, {{}, at(second_from), at(180)}}}
+        .gaps();
+  };
+  EXPECT_THAT(gaps_with(150), ElementsAre(gap(110, 150, 0, false), gap(150, 180, 0, false)));
+  EXPECT_THAT(gaps_with(140), ElementsAre(gap(110, 180, 0, false)));
+}
+
 // It may expire though its span is held, and the gaps of a bundle would then change.
 TEST(Gaps, CountNoFutureRecord) {
   Dataset dataset;
