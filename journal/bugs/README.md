@@ -691,3 +691,8 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A lost batch that nobody missed](a-lost-batch-that-nobody-missed.md)
 - [A held span without its late view](a-held-span-without-its-late-view.md)
 - [A revision, and a move to a slower class](a-revision-and-a-move-to-a-slower-class.md)
+- [A dead script's own record ended its gap](a-dead-scripts-own-record-ended-its-gap.md)
+- [A script's move cut a gap short](a-scripts-move-cut-a-gap-short.md)
+- [A script with a drifting clock marked nothing](a-drifting-script-marked-nothing.md)
+- [A spare joined before it saw that it was full](a-spare-joined-before-it-saw-that-it-was-full.md)
+- [Three answers that misled](three-answers-that-misled.md)

@@ -1,9 +1,11 @@
 # A held span without its late view
 
-Open, untraced, and a [known issue](../../docs/known-issues.md). CI's audit with seed 6, without `start_group_with_one_wrong_time`, failed so once at fa6f6ec0. Four more runs of it kept every promise.
+**How it showed.** Once in about eight audits with seed 6, two replicas refused a picture with late records at second 758.17, within a hold: "the late records up to 830.00 are past the retention". 830 was a peer's horizon. The run's folder was lost, so this was traced by reading, and then reproduced in a unit test.
 
-Two replicas of group 10 refused a picture with late records at second 758.17: "the late records up to 830.00 are past the retention". A hold from 769.98 covered 758.07 to 758.48, and was added as that span was about to expire.
-The retention went from 12 s to 12 h at 787, back at 823, and to 12 h again at 852. A site was lost at 816. So 830 is the horizon of a replica that was running at 842.
+**Cause.** The hold had lost nothing. A replica that had been away kept records up to 830 that its peers had deleted, and rightly listed those as lacking their late view. Before a read by name or pattern, a reader asks for the greatest sensor id, to learn whether its catalogue is new enough. A replica answers that as of its edge, which is in memory. In a quiet group the edge stays at the base that the replica took, which was 830. The check for a missing late view then judged that instant, and counted a span's end as inside it. E6 did not step in, since the span that was asked for lacked nothing.
 
-Only a merge sets `late.incomplete`, and it leaves out what the peer has with its late view. We could not see how one span reached from the hold to that horizon. Early votes and take-backs are new, and cause more merges, so they are the first suspects.
-The run's folder was lost, since pytest keeps only its last three. Copy a failed audit's folder at once.
+**Wrong guess.** That a merge had marked the hold itself, through early votes or take-backs. No merge can, while its peer has the hold.
+
+**Fix.** That question shows no late record, so it is not checked. The check now treats the ends of a span as the check for records does. Before, it also refused a hold's first and last instants.
+
+**Test.** `Merge.AHeldSpanKeepsItsLateViewBesideOneThatLacksIt`.
