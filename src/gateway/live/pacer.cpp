@@ -57,6 +57,10 @@ constexpr int unawaited_choices = 8;
 constexpr double pictures_apart = 2.5;
 constexpr double between_pictures = 7.0 / 4;
 
+// A seal that trails the clock by a long lateness gains little from being a few milliseconds
+// fresher, and an awaited one is cut at once anyway. See journal/untidy-traffic.md.
+constexpr int age_per_period = 3;
+
 // Each replica has one thread for all its writers. So they share 700 unawaited batches a second.
 constexpr Duration period_per_writer = 1400us;
 
@@ -110,8 +114,9 @@ Duration Pacer::plan_period(const Cut& cut) const {
   // Any period between these two would cut a batch just ahead of the awaited one.
   if (cut.seal < pictured_ + times(set, pictures_apart))
     wanted = times(set, wanted > times(set, pictures_apart) ? stretch_max : between_pictures);
-  return std::clamp(std::max(wanted, cut.writers * period_per_writer), set,
-                    times(set, stretch_max));
+  const Duration seal_age = context_.clock - std::max(cut.seal, context_.clock - 1h);
+  return std::clamp(std::max({wanted, cut.writers * period_per_writer, seal_age / age_per_period}),
+                    set, times(set, stretch_max));
 }
 
 Duration Pacer::period(const State& state) const {
