@@ -157,12 +157,20 @@ void Publisher::on_poll(Peer from, const Poll& poll, Now now) {
   }
 }
 
+Publisher::Asker& Publisher::asker_at(NodeId node) {
+  const auto [entry, is_new] = askers_.try_emplace(node);
+  if (is_new) entry->second.seal_told = seal_told_;
+  return entry->second;
+}
+
+void Publisher::on_seals_wanted(NodeId from, Now now) {
+  asker_at(from).seals_until = now.steady + timing::seals_sent_for;
+}
+
 // Readers make all replicas ask at once, and questions that cross are each other's answers. But a
 // question that is repeated shows that an answer was lost.
 void Publisher::on_row_wanted(NodeId from, const RowUpdate& question, Now now) {
-  const auto [entry, is_new] = askers_.try_emplace(from);
-  Asker& asker = entry->second;
-  if (is_new) asker.seal_told = seal_told_;
+  Asker& asker = asker_at(from);
   const bool is_for_a_reader = question.awaited != end_of_time;
   if (!is_for_a_reader || question.row.sealed == asker.own.sealed) {
     asker.changes_told = 0;
@@ -177,6 +185,7 @@ void Publisher::on_row_wanted(NodeId from, const RowUpdate& question, Now now) {
 
 // It may be waiting for a batch that is still being synced here. A reader's wait has no end.
 bool Publisher::Asker::is_owed(const Row& row, std::uint64_t changes, Now now) const {
+  if (now.steady < seals_until && row.sealed > seal_told) return true;
   if (awaited == end_of_time) return changes != changes_told && now.steady < until;
   return row.sealed >= awaited && seal_told < std::min(row.sealed, own.sealed);
 }
@@ -389,10 +398,16 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
   if (waiting && (progressed || waiting_since_ == never)) waiting_since_ = now.steady;
 
   const bool is_for_a_reader = wanted != end_of_time && row.sealed >= wanted;
+  if (is_for_a_reader && std::exchange(held_for_reader_, wanted) != wanted)
+    held_for_reader_at_ = now.steady;
+  const bool wants_seals = now.steady < crowd_read_at_ + timing::heartbeat;
+  const bool gets_seals = now.steady < seals_asked_at_ + timing::seals_sent_for / 2;
   // The longer a wait has lasted, the less another question is likely to end it.
   const auto ask_at = [&] {
-    if (is_for_a_reader)
-      return asked_at_ + delivery_.patience() / (row.sealed > seal_asked_with_ ? 3 : 1);
+    if (is_for_a_reader) {
+      return std::max(asked_at_ + delivery_.patience() / (row.sealed > seal_asked_with_ ? 3 : 1),
+                      gets_seals ? held_for_reader_at_ + delivery_.patience() / 2 : long_ago);
+    }
     if (!waiting) return never;
     const Duration pause =
         std::max(timing::relay_overdue + relay_rest_ + delivery_.patience(),
@@ -411,10 +426,12 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
                               : never;
   const bool tells_all =
       ask || now.steady >= std::min(trade_at, Heartbeat::after(told_peers_at_, state_.group).due) ||
-      (untold && !has_relay());
+      (untold && !has_relay()) || (wants_seals && !gets_seals);
   if (tells_all) {
-    state_.send_to_others(state_.vote.accepted->replicas(),
-                          RowUpdate{row, ask, ask && !wants_any_change ? wanted : end_of_time});
+    RowUpdate update{row, ask, ask && !wants_any_change ? wanted : end_of_time};
+    update.wants_seals = wants_seals;
+    if (wants_seals) seals_asked_at_ = now.steady;
+    state_.send_to_others(state_.vote.accepted->replicas(), std::move(update));
     row_changes_told_ = delivery_.row_changes();
     told_peers_at_ = now.steady;
     seal_told_ = row.sealed;

@@ -3,6 +3,7 @@
 // Sending each row to both peers would triple the messages of the whole system. So a row goes only
 // to the writer, as its ack, and reaches the peers inside that writer's next batch. Peers trade
 // rows directly when that is too slow: in a new epoch, under suspicion, or for a waiting reader.
+// A replica that serves a crowd would ask after every batch, so it asks once for many seals.
 //
 // A row and a config grow with the writers, so sending each to each would cost the square of their
 // number. With many, a writer is told only its own count, and the peers trade rows directly.
@@ -30,6 +31,10 @@ class Publisher {
   void on_poll(Peer from, const Poll& poll, Now now);
   void tell_row(Peer writer, StreamId stream, Now now);
   void on_row_wanted(NodeId from, const RowUpdate& question, Now now);
+
+  // A reader has asked this replica alone; and the same has happened at that peer.
+  void on_crowds_read(Uptime now) { crowd_read_at_ = now; }
+  void on_seals_wanted(NodeId from, Now now);
 
   // Sends the committed config, unless a later term is under way and will bring another.
   void tell_config(Peer to, Now now);
@@ -88,6 +93,7 @@ class Publisher {
     Row own;
     Instant awaited = end_of_time;  // If it asks for a reader, only rows that seal this are of use.
     Uptime until = long_ago;
+    Uptime seals_until = long_ago;  // It is also sent each row that seals more.
     std::uint64_t changes_told = 0;
     Instant seal_told = beginning_of_time;
 
@@ -97,6 +103,7 @@ class Publisher {
 
   Writer* find(Peer writer);
   Writer* find_or_add(Peer writer, Now now);
+  Asker& asker_at(NodeId node);
   bool is_told_only_own(const Writer* writer, StreamId stream, Now now) const;
   RowUpdate update_of(const Row& row, StreamId stream, bool only_own) const;
   bool is_concerned(const Writer& writer, Now now) const;
@@ -133,6 +140,10 @@ class Publisher {
   Uptime told_peers_at_ = long_ago;
   Uptime asked_at_ = long_ago;
   Instant seal_asked_with_ = beginning_of_time;
+  Uptime crowd_read_at_ = long_ago;
+  Uptime seals_asked_at_ = long_ago;
+  Instant held_for_reader_ = end_of_time;  // It lacks only the peers' rows, since the time below.
+  Uptime held_for_reader_at_ = long_ago;
   Uptime waiting_since_ = never;  // For a delivery, or for the epoch to come into force.
 };
 

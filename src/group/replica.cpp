@@ -288,6 +288,7 @@ void Replica::on_peer_message(NodeId from, GroupMessage& message, Now now) {
                    delivery_.on_row(update.row);
                    peers_.on_clock(from, update.row.clock, now);
                    if (update.answer_wanted) publisher_.on_row_wanted(from, update, now);
+                   if (update.wants_seals) publisher_.on_seals_wanted(from, now);
                  },
                  [&](Hello& hello) {
                    clock_.on_hello(from, hello);
@@ -325,6 +326,7 @@ void Replica::on_message_while_stopped(Peer from, const GroupMessage& message) {
 
 void Replica::on_read(Peer from, const Read& read) {
   if (read.clock) clock_.on_client_clock(from, *read.clock);
+  if (read.alone) publisher_.on_crowds_read(last_turn_);
 }
 
 void Replica::learn(const Config& committed, Now now) {

@@ -27,6 +27,9 @@ constexpr Duration rest_max = 4 * usual_period;
 // directly.
 constexpr Duration relay_overdue = 2 * usual_period;
 
+// A peer that serves a crowd is sent each new seal for this long. Its heartbeats renew that.
+constexpr Duration seals_sent_for = 5 * heartbeat / 2;
+
 // With many writers, rows go straight to the peers, at most this often.
 constexpr Duration trade_rows_every = 2ms;
 

@@ -16,6 +16,9 @@ constexpr std::size_t scale_max = 8;
 
 constexpr std::size_t digests_max = 256;
 
+// Each picture looks at all the batches past the edge. So after this many, a step pays for itself.
+constexpr std::size_t pictures_per_step = 8;
+
 std::size_t weight_of(const std::vector<BatchRef>& batches) {
   std::size_t weight = 0;
   for (const BatchRef& batch : batches) weight += batch.weight();
@@ -179,7 +182,8 @@ Folder ReplicaStore::all_files() const {
           remote ? std::make_shared<TierAccess>(remote) : nullptr};
 }
 
-Sources ReplicaStore::sources_at(Instant at) const {
+Sources ReplicaStore::sources_at(Instant at) {
+  pictures_past_edge_ += at > edge->at ? 1 : 0;
   Sources sources = sources_of({});
   if (at < base->at()) return sources;
   sources.before = checkpoint_before(at, true);
@@ -315,7 +319,8 @@ bool ReplicaStore::advance(bool awaited) {
   const bool more_for_tails =
       (moves_edge || index.delivered_weight() >= weight_in_tails_ + stride(true) * 4 / 3) &&
       advance_tails();
-  const bool more_for_edge = moves_edge && advance_edge();
+  const bool more_for_edge =
+      (moves_edge || pictures_past_edge_ >= pictures_per_step) && advance_edge();
   if (more_for_tails || more_for_edge) return true;
   index.evict(edge->at, shape.recent_bytes * scale(), shape.pending_bytes * scale());
   return false;
@@ -359,6 +364,7 @@ bool ReplicaStore::advance_tails() {
 
 bool ReplicaStore::advance_edge() {
   if (edge_job_ || edge->at >= settled) return false;
+  pictures_past_edge_ = 0;
   follow_edge_hashes();
   const std::size_t step_bytes = least_step_bytes * scale();
   const Instant to = index.weight_between(edge->at, settled) > step_bytes

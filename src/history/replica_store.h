@@ -98,7 +98,7 @@ class ReplicaStore {
   // For one job. Unlike `tree_folder`, it also has the files that are only in the tier.
   Folder all_files() const;
   Tree tree() const { return {all_files(), base}; }
-  Sources sources_at(Instant at) const;
+  Sources sources_at(Instant at);
   Sources sources_of(std::vector<BatchRef> batches) const;
 
   // For `checkpoint_at` of an instant that is not beneath the base, and for `digest_in_log`.
@@ -193,6 +193,7 @@ class ReplicaStore {
   std::deque<CheckpointRef> checkpoints_;  // In the log, and above the base.
   std::map<Instant, DigestSum> digests_;   // Some that were worked out on demand.
   std::size_t checkpoint_size_ = 0;
+  std::size_t pictures_past_edge_ = 0;
   Instant noted_final_ = beginning_of_time;
   Instant final_at_last_call_ = beginning_of_time;
   bool edge_job_ = false;

@@ -33,6 +33,13 @@ Duration least_wait_for(Instant at, const Standing& replica, Now now) {
   return is_only_resting ? timing::sealed_on_request_within : 0ns;
 }
 
+// A crowd's instants wait for a multiple of the period, which is the same in every group.
+Instant crowds_seal_for(Instant at) {
+  if (at >= end_of_time - timing::crowd_batch_period) return at;
+  const Duration past = (at - 1ns).time_since_epoch() % timing::crowd_batch_period + 1ns;
+  return at - past + timing::crowd_batch_period;
+}
+
 // Many readers want the same live picture. Within a term it is the same, provisional or final.
 Bytes shareable_form(const Query& query) {
   const auto* picture = std::get_if<PictureQuery>(&query);
@@ -131,6 +138,11 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
   }
   if (read->provisional || read->alone) crowd_.on_live_read(from, read->alone, now_);
+  if (read->alone && ticket.at <= now.wall) {
+    const bool is_frequent =
+        now_ < std::exchange(unannounced_at_, now_) + timing::crowd_batch_period;
+    if (is_frequent) guessed_ = crowds_seal_for(now.wall);
+  }
   if (read->proxy_for != ProxyToken{}) proxy_.on_wanted(from, read->proxy_for, now_);
   if (read->wanted_epoch) context_.replica.move_to(*std::exchange(read->wanted_epoch, {}));
   if (read->subscription > 0ns) subscribe(from, *read, now);
@@ -171,6 +183,7 @@ Uptime ReadService::on_turn(Now now) {
     for (Queue* queue : queues()) expire(*queue, now);
   }
   if (!alone_.empty()) hurry_for_crowd();
+  if (guessed_ > context_.replica.frontier()) context_.replica.expect(guessed_);
   if (!plain_.empty()) context_.replica.hurry(plain_.begin()->first.at);
   if (!with_late_.empty()) context_.replica.await_revision(with_late_.begin()->first.at - 1ns);
   send_news(now);
@@ -256,10 +269,7 @@ void ReadService::hurry_for_crowd() {
   if (next == alone_.end()) return;
   const Instant at = next->first.at;
   const bool is_shared = std::next(next) != alone_.end() && std::next(next)->first.at == at;
-  // The others wait for a multiple of the period, which is the same at every replica and group.
-  const Duration past = (at - 1ns).time_since_epoch() % timing::crowd_batch_period + 1ns;
-  const bool is_exact = is_shared || at >= end_of_time - timing::crowd_batch_period;
-  context_.replica.expect(is_exact ? at : at - past + timing::crowd_batch_period);
+  context_.replica.expect(is_shared ? at : crowds_seal_for(at));
 }
 
 // The seal that should follow `sealed`, for the sake of provisional reads.
@@ -345,7 +355,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     const Settings& settings = context_.replica.current()->settings;
     reply.answer->labels_version = settings.labels_version;
     reply.answer->omissions_version = settings.omissions_version;
-    return send(ticket.peer, std::move(reply));
+    return send_answer(ticket.peer, std::move(reply), read.alone);
   }
   const std::pair job(ticket, reply.outcome);
   const std::size_t bytes = bytes_in(read.query);
@@ -378,7 +388,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     auto done = [this, span, with_late_view, job, bytes, may_compress, labels, omissions, first,
                  lost = context_.replica.current()->settings.lost, shareable = std::move(shareable),
                  beside = std::move(beside), is_piece = scan != nullptr && scan->is_piece,
-                 reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
+                 alone = read.alone, reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       running_bytes_ -= bytes;
       answer = if_it_fits(std::move(answer));
@@ -406,7 +416,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
         turns_.on_page_sent(job.first.peer, !page->next && !is_piece, now_);
       }
       reply.answer = std::move(*answer);
-      send(job.first.peer, std::move(reply));
+      send_answer(job.first.peer, std::move(reply), alone);
     };
     if (auto* asked = std::get_if<PictureQuery>(&read.query);
         asked != nullptr && asked->lists_arrivals && asked->sensors) {
@@ -481,6 +491,7 @@ void ReadService::expire(Queue& queue, Now now) {
 ReadReply ReadService::reply_to(const Ticket& ticket, Outcome outcome) const {
   ReadReply reply{ticket.id, outcome};
   reply.crowded = crowd_.is_there(now_);
+  reply.has_room = crowd_.fits_one_replica(now_);
   if (context_.replica.verified()) {
     const Config& config = *context_.replica.current();
     reply.frontier = context_.replica.frontier();
@@ -503,6 +514,12 @@ bool ReadService::may_give_proxy(const Epoch& epoch) const {
   return config != nullptr && config->term == epoch.term && config->next_roster.empty() &&
          config->roster.size() == 3 && epoch.view.members.size() == 3 &&
          context_.replica.follows_askers();
+}
+
+void ReadService::send_answer(Peer to, ReadReply&& reply, bool alone) {
+  const auto* picture = std::get_if<PictureAnswer>(&reply.answer->body);
+  if (alone) crowd_.on_answer(picture != nullptr ? picture->records.size() : 0, now_);
+  send(to, std::move(reply));
 }
 
 void ReadService::send(Peer to, ReadReply&& reply) {

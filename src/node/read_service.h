@@ -91,6 +91,7 @@ class ReadService {
   ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;
   void refuse(const Ticket& ticket, ErrorCode code, std::string why);
   bool may_give_proxy(const Epoch& epoch) const;
+  void send_answer(Peer to, ReadReply&& reply, bool alone);
   void send(Peer to, ReadReply&& reply);
 
   ServiceContext context_;
@@ -101,6 +102,10 @@ class ReadService {
   std::vector<Subscriber> subscribers_;
   std::vector<Combiner> combiners_;
   Crowd crowd_;
+  // A crowd's requests are read only as batches come. So while many come after their instants, the
+  // next batch is asked for on behalf of those that are still to come.
+  Uptime unannounced_at_ = long_ago;
+  Instant guessed_ = beginning_of_time;
   ScanTurns turns_;
   Proxy proxy_;
   bool was_settling_ = false;

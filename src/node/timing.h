@@ -29,6 +29,7 @@ constexpr Duration save_ceiling_again_after = 1s;
 
 constexpr Duration crowd_counted_over = 100ms;
 constexpr Duration crowd_lasts = 3 * crowd_counted_over;
+constexpr Duration crowd_spreads_for = reads::timing::spread_remembered;
 
 // --- hosted_group.cpp
 

@@ -30,10 +30,13 @@ void Asker::on_message(Peer from, Message&& message, Now now) {
   const auto known = groups_.find(message.group);
   if (reply == nullptr || known == groups_.end() || !is_node(from)) return;
   Group& group = known->second;
-  const NodeId favourite = group.link.favourite();
+  const auto choice = [&] {
+    return group.link.is_crowded(now) ? group.link.crowds_choice(now) : group.link.favourite();
+  };
+  const NodeId chosen = choice();
   group.link.learn(node_of(from), *reply, now);
   // Reads that were sent ahead would otherwise each find out only when their instant had come.
-  if (!group.link.is_member(favourite) && group.link.favourite() != favourite) {
+  if (!group.link.is_member(chosen) && choice() != chosen) {
     for (const ReadId id : group.sent_fast) set_alarm(group.reads.find(id), now.steady);
   }
   if (reply->frontier != beginning_of_time) group.heard_at = now.steady;
@@ -139,7 +142,8 @@ void Asker::start(Task task, Now now) {
   }
   auto known = groups_.find(task.question.group);
   if (known == groups_.end())
-    known = groups_.emplace(task.question.group, Group{GroupLink(next_id_)}).first;
+    known =
+        groups_.emplace(task.question.group, Group{GroupLink(task.question.group, next_id_)}).first;
   Group& group = known->second;
   group.link.hint(task.question.roster);
   const MessageSaving saving{busy(now) ? timing::busy_slack : least_saving_.slack,

@@ -41,6 +41,7 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
   }
   frontier_ = std::max(frontier_, reply.frontier);
   if (reply.crowded) crowded_until_ = now.steady + timing::crowd_remembered;
+  if (reply.crowded && !reply.has_room) spread_until_ = now.steady + timing::spread_remembered;
   if (reply.answer) {
     auto last = std::ranges::find(last_answers_, from, &LastAnswer::node);
     if (last == last_answers_.end()) last = last_answers_.emplace(last);
@@ -104,8 +105,26 @@ bool GroupLink::row_counts(NodeId node) const {
 
 NodeId GroupLink::favourite() const {
   if (favourite_ && contains(replicas_, *favourite_) && is_member(*favourite_)) return *favourite_;
+  return first_member_from(spread_);
+}
+
+NodeId GroupLink::crowds_choice(Now now) const {
+  return now.steady < spread_until_ ? favourite() : first_member_from(raw(group_));
+}
+
+// One answer may lose a race, but a front that this reader cannot reach would lose them all.
+void GroupLink::note_crowds_answer(NodeId asked, NodeId winner, Now now) {
+  if (winner != asked) favourite_ = winner;
+  if (now.steady < spread_until_) return;
+  front_avoided_for_ = winner == asked ? 0ns
+                                       : std::clamp(2 * front_avoided_for_, timing::backoff_min,
+                                                    timing::spread_remembered);
+  spread_until_ = now.steady + front_avoided_for_;
+}
+
+NodeId GroupLink::first_member_from(std::uint64_t position) const {
   for (std::size_t i = 0; i < roster_.size(); ++i) {
-    const NodeId node = roster_[(spread_ + i) % roster_.size()];
+    const NodeId node = roster_[(position + i) % roster_.size()];
     if (is_member(node)) return node;
   }
   return roster_.front();

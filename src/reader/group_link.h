@@ -11,7 +11,7 @@ namespace freezeframe::reads {
 class GroupLink {
  public:
   // `spread` picks the first favourite, so that readers share the replicas out.
-  explicit GroupLink(std::uint64_t spread) : spread_(spread) {}
+  GroupLink(GroupId group, std::uint64_t spread) : group_(group), spread_(spread) {}
 
   // Takes the catalogue's roster if that has changed since it was last given.
   void hint(const Nodes& roster);
@@ -58,6 +58,10 @@ class GroupLink {
   // Whether so many read the group that a live read should ask only one replica.
   bool is_crowded(Now now) const { return now.steady < crowded_until_; }
 
+  // The replica to ask then. While one has room, all readers choose the same, the group's front.
+  NodeId crowds_choice(Now now) const;
+  void note_crowds_answer(NodeId asked, NodeId winner, Now now);
+
   // How long after its instant a live answer has nearly always come.
   Duration usual_lag() const { return usual_lag_; }
   void note_lag(Duration lag);
@@ -99,9 +103,11 @@ class GroupLink {
   };
 
   void note_sums(const Row& row, const std::optional<std::vector<RunningSum>>& sums);
+  NodeId first_member_from(std::uint64_t position) const;
   void note_trip(const ReadReply& reply, Now now);
   void set_rosters(const Nodes& roster, const Nodes& next_roster);
 
+  GroupId group_;
   std::uint64_t spread_;
   Nodes hinted_;
   Term term_;  // That the rosters are from.
@@ -120,6 +126,8 @@ class GroupLink {
   Duration leeway_{};
   Duration usual_lag_{};
   Uptime crowded_until_ = long_ago;
+  Uptime spread_until_ = long_ago;
+  Duration front_avoided_for_{};
   boost::container::small_vector<LastAnswer, 4> last_answers_;
   boost::container::small_vector<Subscription, 4> subscriptions_;
 };

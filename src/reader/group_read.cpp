@@ -122,7 +122,7 @@ bool GroupRead::on_disconnect(NodeId node) {
 std::optional<Result<Answer>> GroupRead::advance(Now now) {
   if (!outcome_ && unconfirmed_) confirm(now);
   if (outcome_) {
-    if (*outcome_ && !terms_.replica && !terms_.first_choice) note_winner((*outcome_)->from);
+    if (*outcome_ && !terms_.replica && !terms_.first_choice) note_winner((*outcome_)->from, now);
     if (*outcome_ && is_live()) link_.note_lag(now.steady - answerable_at_);
     return std::move(outcome_);
   }
@@ -195,8 +195,8 @@ void GroupRead::take_one_of_two(Leg& leg, Answer answer) {
   outcome_ = std::move(answer);
 }
 
-void GroupRead::note_winner(NodeId node) {
-  link_.favour(node);
+void GroupRead::note_winner(NodeId node, Now now) {
+  alone_ ? link_.note_crowds_answer(first_source_, node, now) : link_.favour(node);
   // If data is left unconfirmed, the answer took a second request, even of the same replica.
   if (hedged_ && node == first_source_ && !unconfirmed_) {
     link_.note_wasted_hedge(leeway_);
@@ -434,7 +434,7 @@ void GroupRead::press(const Nodes& holding, Now now) {
 // A second is asked in this way only if the first has been evicted meanwhile.
 void GroupRead::ask_alone(Now now) {
   if (!legs_.empty() && link_.is_member(first_source_)) return;
-  Leg& leg = leg_of(link_.favourite());
+  Leg& leg = leg_of(link_.crowds_choice(now));
   if (leg.state != Leg::State::idle) return;
   RARE_PATH("read: asked one replica of a crowded group");
   leg.alone = true;

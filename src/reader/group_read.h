@@ -118,7 +118,7 @@ class GroupRead {
   bool works_too_long(const Leg& leg, Now now);
   bool needs_two_answers() const;
   void take_one_of_two(Leg& leg, Answer answer);
-  void note_winner(NodeId node);
+  void note_winner(NodeId node, Now now);
   Leg& leg_of(NodeId node);
   void ask(Leg& leg, Request request, Now now);
   bool awaits_news(NodeId node, Now now) const;

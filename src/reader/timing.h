@@ -88,6 +88,10 @@ constexpr int leeway_decay = 16;
 // A replica's word that its group is crowded stands for this long.
 constexpr Duration crowd_remembered = backoff_max;
 
+// Its word that the crowd is too large for one replica stands for longer, since the load on each
+// then falls. A front that another has beaten is left alone for up to as long.
+constexpr Duration spread_remembered = 1s;
+
 // The usual lag of a live answer moves in steps of at least this, and never passes the most.
 constexpr Duration lag_step_min = 200us;
 constexpr Duration usual_lag_max = 5s;

@@ -63,8 +63,9 @@ struct ReadReply {
   // W3. With a row: the sum of the read's instant; in news, those of the instants since the last.
   // A replica that has no sums is taken to agree with any.
   std::optional<std::vector<RunningSum>> sums;
-  bool crowded = false;  // So many read here that each should ask one replica `alone`.
-  ProxyToken proxy{};    // V7: that asker, and no other, has it for the epoch of `row`.
+  bool crowded = false;   // So many read here that each should ask one replica `alone`.
+  ProxyToken proxy{};     // V7: that asker, and no other, has it for the epoch of `row`.
+  bool has_room = false;  // For the whole crowd, whose readers should all ask the same replica.
 };
 
 // The sensors that a query asks for. Null for a digest, which covers them all.

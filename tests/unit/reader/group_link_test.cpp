@@ -11,7 +11,7 @@ TEST(GroupLink, AnEvictedReplicaCountsIfItsSealIsAheadByAnyAmount) {
   const Nodes roster{NodeId{0}, NodeId{1}, NodeId{2}};
   const Instant frontier(1000h);
   for (const Instant sealed : {frontier - 1h, frontier, end_of_time, Instant::max()}) {
-    GroupLink link(0);
+    GroupLink link(GroupId{0}, 0);
     link.hint(roster);
     ReadReply reply;
     reply.row.emplace();
