@@ -94,8 +94,8 @@ constexpr Duration look_for_locks_every = 40ms;
 
 // --- poller.cpp
 
-// Half the time between a crowd's batches, so that a request is read before the next is planned.
-constexpr Duration input_gathers_for = 1500us;
+// A little more than the time between a crowd's batches, whose turns then read all its requests.
+constexpr Duration input_gathers_for = 3500us;
 
 // --- worker_threads.cpp
 
