@@ -12,6 +12,8 @@
 namespace freezeframe::directory {
 namespace {
 
+constexpr double whole_writers_per_group = 4;
+
 // P10. A group of a slow class joins with every instant sealed, so for one lateness it would reject
 // records that the class's older groups take.
 Loads without_new_groups(Loads loads, const Dataset& dataset, Instant now) {
@@ -155,7 +157,11 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
   }
   const double mean = static_cast<double>(total) / static_cast<double>(filled.size());
   const auto whole_list = static_cast<double>(others.earlier_load + to_place + others.later_load);
-  if (dataset_rate >= 1 && whole_list * unevenness_max >= mean) {
+  // Each group that a writer is spread over costs it a stream, so only a small one fills a gap.
+  const bool stays_whole =
+      whole_list * unevenness_max >= mean ||
+      (whole_list * whole_writers_per_group >= mean && (beside.empty() || others.earlier_load > 0));
+  if (dataset_rate >= 1 && stays_whole) {
     const bool goes_on = others.earlier_load > 0 && !beside.empty() && filled.contains(beside[0]);
     // Whole sensors may have left the groups of the earlier requests a little short.
     const double slack = goes_on ? static_cast<double>(std::ranges::max(loads)) : 0;
