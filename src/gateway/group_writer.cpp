@@ -269,23 +269,23 @@ std::size_t GroupWriter::drain_late() {
 
 void GroupWriter::spool(Uptime arrived_by) {
   const Uptime batches_date = group_.drafts.spool(arrived_by);
+  const auto for_waiting = [&](bool all, const auto& visit) {
+    for (Waiting::Line& line : group_.waiting.lines()) line.for_spool(all, arrived_by, visit);
+  };
+  std::deque<Held> copies;
   std::vector<const Held*> old;
-  for (Waiting::Line& line : group_.waiting.lines()) {
-    for (const Held& held :
-         context_.spool->rewriting() ? line.records() : line.perhaps_unspooled()) {
-      if (context_.spool->lacks(held.arrival, arrived_by)) old.push_back(&held);
-    }
-  }
+  for_waiting(context_.spool->rewriting(), [&](Arrival& arrival, const Offer& offer, Instant base) {
+    if (context_.spool->lacks(arrival, arrived_by))
+      old.push_back(&copies.emplace_back(offer, base, arrival));
+  });
   const auto write = [&](const Parcel& parcel) {
     const Uptime date = std::max(parcel.arrival.earliest, batches_date);
     return context_.spool->write(group_.id, parcel, *parcel.records, {}, date).has_value();
   };
   if (!old.empty() && std::ranges::all_of(pack(context_, group_.sensors, old), write)) {
-    for (Waiting::Line& line : group_.waiting.lines()) {
-      for (Held& held : line.perhaps_unspooled()) {
-        if (held.arrival.unspooled <= arrived_by) held.arrival.unspooled = never;
-      }
-    }
+    for_waiting(false, [&](Arrival& arrival, const Offer& /*offer*/, Instant /*base*/) {
+      if (arrival.unspooled <= arrived_by) arrival.unspooled = never;
+    });
   }
   group_.backlog.spool(arrived_by);
   group_.side.drafts().spool(arrived_by);

@@ -11,9 +11,6 @@ using Search = Held::Search;
 // For fewer records, it does not pay to open their sensor's window.
 constexpr std::size_t plain_line_min = 3;
 
-// A line's records have left the cache, so they are fetched this many before their turn.
-constexpr std::size_t held_ahead = 6;
-
 }  // namespace
 
 // ---- Ways in ----
@@ -72,9 +69,8 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, std::uint32_t fl
     return false;
   }
   ++context_.fetches;
-  Waiting::Line* line = nullptr;
+  Waiting::Line* line = group_.waiting.line_of(index);
   if (window.is_next(offer.key)) {
-    line = group_.waiting.line_of(index);
     window.set_paused(false);
     if (line == nullptr || !save_if_plain(group_, index, offer, flags, base)) {
       window.set_paused(line != nullptr);
@@ -83,20 +79,13 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, std::uint32_t fl
     group_.drafts.open().include(arrival);
     line->wait = Wait::nothing;
     save_plain_front(*line);
-  } else if (group_.sensors.are_gaps_final(index)) {
+  } else if (line == nullptr && group_.sensors.are_gaps_final(index)) {
     return false;
   } else {
     line = &group_.waiting.insert(index, offer, flags, base, arrival);
   }
   window.set_paused(!line->empty());
-  if (line->wait != Wait::nothing) return true;
-  const std::optional<Uptime> came = line->empty() ? std::nullopt : line->plain_first_came();
-  if (came && window.skips_to(line->first_key()) && !context_.input_ended) {
-    line->wait = Wait::gap;
-    line->gap_until = gap_end(index, end_of_time, *came);
-  } else if (!line->empty()) {
-    release(*line);
-  }
+  if (line->wait == Wait::nothing && !line->empty() && !awaits_next(*line)) release(*line);
   if (line->empty()) group_.waiting.vacate(*line);
   return true;
 }
@@ -104,8 +93,8 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, std::uint32_t fl
 void LiveLane::admit(std::uint32_t index, const Offer& offer, Instant base,
                      const Arrival& arrival) {
   Waiting::Line* line = group_.waiting.line_of(index);
-  const bool first = line == nullptr || (line->front().key.session == offer.key.session &&
-                                         line->front().key.seq > offer.key.seq);
+  const bool first = line == nullptr || (line->first_key().session == offer.key.session &&
+                                         line->first_key().seq > offer.key.seq);
   Wait wait = Wait::sensor;
   if (first && group_.sensors.is_ready(index)) {
     wait = judge(index, offer, base, arrival, Search::none);
@@ -113,8 +102,8 @@ void LiveLane::admit(std::uint32_t index, const Offer& offer, Instant base,
     outcome_of(offer, arrival, false);  // Causes that never come must run out together.
   }
   if (wait != Wait::nothing) {
-    line = &group_.waiting.push(index, Held(offer, base, arrival));
-    if (first && line->front().key == offer.key) set_wait(*line, wait);
+    line = &group_.waiting.insert(index, offer, offer.flags, base, arrival);
+    if (first && line->first_key() == offer.key) set_wait(*line, wait);
     if (line->wait == Wait::gap) set_wait(*line, Wait::gap);
     fit_window(*line);
   } else if (line != nullptr) {
@@ -142,6 +131,7 @@ void LiveLane::release(Waiting::Line& line) {
   line.wait = Wait::nothing;
   for (save_plain_front(line); !line.empty() && !group_.drafts.open().full();
        save_plain_front(line)) {
+    if (!group_.sensors.are_gaps_final(index) && awaits_next(line)) break;
     Held& held = line.front();
     Offer offer = held.offer();
     held.base = group_.sensors.base_again(index, offer, held.base);
@@ -162,7 +152,9 @@ void LiveLane::release(Waiting::Line& line) {
       if (wait != Wait::nothing) break;
     }
     group_.waiting.pop_front(line);
-    if (line.size() >= plain_line_min && line.front().is_plain()) open_window(index);
+    if (line.leading_ring() != nullptr ||
+        (line.size() >= plain_line_min && line.front().is_plain()))
+      open_window(index);
   }
   fit_window(line);
 }
@@ -173,19 +165,35 @@ void LiveLane::save_plain_front(Waiting::Line& line) {
   Window& window = sensors.hot(line.index).window;
   if (!window.is_saving()) return;
   window.set_paused(false);
-  if (line.empty() || !window.is_next(line.first_key())) return;
-  line.prefetch(0, held_ahead);
   Draft& draft = group_.drafts.open();
-  for (; !line.empty() && window.is_next(line.first_key()) && line.front().is_plain() &&
-         !draft.full();
+  const auto save = [&](Offer offer, Instant stamp, const Arrival& arrival) {
+    const Instant base = sensors.base_again(line.index, offer, stamp);
+    if (!save_if_plain(group_, line.index, offer, offer.flags, base)) return false;
+    draft.include(arrival);
+    return true;
+  };
+  for (; !line.empty() && window.is_next(line.first_key()) && !draft.full();
        group_.waiting.pop_front(line)) {
-    line.prefetch(held_ahead, 1);
-    const Held& held = line.front();
-    Offer offer = held.offer();
-    const Instant base = sensors.base_again(line.index, offer, held.base);
-    if (!save_if_plain(group_, line.index, offer, offer.flags, base)) break;
-    draft.include(held.arrival);
+    if (const Ring* ring = line.leading_ring()) {
+      ring->prefetch(ring->first_key().seq + 2);
+      if (!save(ring->first_offer(), ring->front().base, ring->front().arrival)) break;
+    } else if (const Held& held = line.front();
+               !held.is_plain() || !save(held.offer(), held.base, held.arrival)) {
+      break;
+    }
   }
+}
+
+// Whether the first is a plain record that has to wait for the window's next. The line then does.
+bool LiveLane::awaits_next(Waiting::Line& line) const {
+  const Ring* ring = line.leading_ring();
+  if (ring == nullptr || !group_.sensors.hot(line.index).window.skips_to(ring->first_key()) ||
+      context_.input_ended) {
+    return false;
+  }
+  line.gap_until = gap_end(line.index, end_of_time, ring->front().arrival.latest);
+  if (line.gap_until > group_.backlog.drained()) line.wait = Wait::gap;
+  return line.wait == Wait::gap;
 }
 
 // A gap that has been waited out no longer keeps a sensor from reporting.
@@ -209,6 +217,7 @@ void LiveLane::fit_window(const Waiting::Line& line) {
 
 void LiveLane::set_wait(Waiting::Line& line, Wait wait) const {
   line.wait = wait;
+  if (wait == Wait::look_up) group_.waiting.list_all(line);
   if (wait == Wait::gap)
     line.gap_until = gap_end(line.index, line.front().base, line.front().arrival.latest);
 }

@@ -66,6 +66,7 @@ class LiveLane {
   bool save_if_plain(std::uint32_t index, const RunTable::Stretch& stretch);
   void release(Waiting::Line& line);
   void save_plain_front(Waiting::Line& line);
+  bool awaits_next(Waiting::Line& line) const;
   void open_window(std::uint32_t index);
   void fit_window(const Waiting::Line& line);
   void set_wait(Waiting::Line& line, Wait wait) const;

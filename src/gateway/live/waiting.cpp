@@ -13,24 +13,10 @@ constexpr std::size_t overtakes_max = 1024;
 // By about this much two gateways' corrections of one clock can differ.
 constexpr Duration correction_error = 1ms;
 
-// An empty line keeps room for this many.
+// An empty list keeps room for this many.
 constexpr std::size_t room_kept = 64;
 
-// A line is moved up once this many have left its front, so that it keeps to a few cache lines.
-constexpr std::size_t left_few = 4;
-
-// So many records' memory is kept for the next, unless they were large.
-constexpr std::size_t spares_max = 2048;
-constexpr std::size_t spare_bytes_max = 1024;
-constexpr std::ptrdiff_t spares_ahead = 6;  // Each is fetched this long before it is needed.
-
 }  // namespace
-
-Waiting::~Waiting() {
-  for (Line& line : lines()) {
-    while (!line.empty()) pop_front(line);
-  }
-}
 
 // The other of a pair lets go of what the frontier has passed, so there an untimed record holds it.
 Instant Waiting::own_hold(const Held& held) const {
@@ -40,9 +26,9 @@ Instant Waiting::own_hold(const Held& held) const {
 }
 
 // A line is nearly always in order of its keys, and after a stall it is long.
-bool Waiting::Line::has(const Key& key) const {
-  if (empty() || key > greatest_) return false;
-  const std::span<const Entry> all = entries();
+bool Waiting::Line::lists(const Key& key) const {
+  const std::span<const Entry> all = listed();
+  if (all.empty() || key > greatest_) return false;
   std::size_t first = 0;
   for (std::size_t stride = std::bit_floor(all.size()); stride > 0; stride /= 2) {
     if (first + stride < all.size() && all[first + stride].key <= key) first += stride;
@@ -53,9 +39,37 @@ bool Waiting::Line::has(const Key& key) const {
          std::ranges::any_of(all.first(first), is_it);
 }
 
-Waiting::HeldRange Waiting::Line::perhaps_unspooled() {
-  while (spooled_ < size() && entries()[spooled_].held->arrival.unspooled == never) ++spooled_;
-  return records_from(spooled_);
+Held& Waiting::Line::front() const {
+  if (!ring_is_first_) return *entries_[first_].held;
+  if (!copy_) copy_ = std::make_unique<Held>();
+  *copy_ = Held(ring_.first_offer(), ring_.front().base, ring_.front().arrival);
+  return *copy_;
+}
+
+void Waiting::Line::for_spool(bool all, Uptime arrived_by,
+                              const std::function<void(Arrival&, const Offer&, Instant)>& visit) {
+  while (spooled_ < listed().size() && listed()[spooled_].held->arrival.unspooled == never)
+    ++spooled_;
+  std::span<const Entry> left = listed().subspan(all ? 0 : spooled_);
+  const auto visit_listed = [&](auto is_due) {
+    for (; !left.empty() && is_due(left.front().key); left = left.subspan(1))
+      visit(left.front().held->arrival, left.front().held->offer(), left.front().held->base);
+  };
+  if (ring_.oldest() <= arrived_by) {
+    ring_.for_each(all, [&](Arrival& arrival, const Offer& offer, Instant base) {
+      visit_listed([&](const Key& key) { return key.seq < offer.key.seq; });
+      visit(arrival, offer, base);
+    });
+  }
+  visit_listed([](const Key& /*key*/) { return true; });
+}
+
+// Of two copies of a key, the one in the ring came first.
+inline void Waiting::Line::find_first() {
+  const Entry* entry = first_ < entries_.size() ? &entries_[first_] : nullptr;
+  ring_is_first_ = !ring_.empty() && (entry == nullptr || ring_.first_key().seq <= entry->key.seq);
+  hold_ = std::min(ring_.empty() ? end_of_time : ring_.front().base,
+                   entry != nullptr ? entry->hold : end_of_time);
 }
 
 Waiting::Line& Waiting::line_for(std::uint32_t index) {
@@ -74,7 +88,7 @@ Waiting::Line& Waiting::line_for(std::uint32_t index) {
 
 // A record that was overtaken must not wait behind one of higher number, whose cause it may be.
 inline std::size_t Waiting::Line::place_for(const Key& key) {
-  if (empty() || key >= greatest_) return entries_.size();
+  if (listed().empty() || key >= greatest_) return entries_.size();
   const auto passes = [&](const Entry& other) {
     return other.key.session == key.session && other.key.seq > key.seq;
   };
@@ -82,13 +96,14 @@ inline std::size_t Waiting::Line::place_for(const Key& key) {
     // Room is made at the front as it is at the back, for a count that runs down.
     if (first_ == 0 && entries_.size() > room_kept) {
       first_ = entries_.size() / 2;
-      entries_.insert(entries_.begin(), first_, {});
+      entries_.resize(entries_.size() + first_);
+      std::shift_right(entries_.begin(), entries_.end(), static_cast<std::ptrdiff_t>(first_));
     }
     return first_;
   }
   // Records of other sessions may have come between.
   std::size_t place = entries_.size();
-  const std::size_t least = place - std::min(size(), overtakes_max);
+  const std::size_t least = place - std::min(listed().size(), overtakes_max);
   for (std::size_t at = place; at > least; --at) {
     if (entries_[at - 1].key.session != key.session) continue;
     if (!passes(entries_[at - 1])) break;
@@ -97,75 +112,93 @@ inline std::size_t Waiting::Line::place_for(const Key& key) {
   return place;
 }
 
-inline std::unique_ptr<Held> Waiting::new_held() {
-  if (spare_.empty()) return std::make_unique<Held>();
-  std::unique_ptr<Held> held = std::move(spare_.back());
-  spare_.pop_back();
-  if (std::ssize(spare_) > spares_ahead) prefetch(spare_.end()[-spares_ahead].get());
-  return held;
-}
-
 Waiting::Line& Waiting::push(std::uint32_t index, Held held) {
   sensors_.close_window(index);
-  std::unique_ptr<Held> kept = new_held();
-  *kept = std::move(held);
-  return insert(index, std::move(kept));
+  Line& line = line_for(index);
+  list(line, std::move(held));
+  return line;
 }
 
 FLATTENED Waiting::Line& Waiting::insert(std::uint32_t index, const Offer& offer,
                                          std::uint32_t flags, Instant base,
                                          const Arrival& arrival) {
-  std::unique_ptr<Held> held = new_held();
-  held->assign(offer, flags, base, arrival);
-  return insert(index, std::move(held));
+  Line& line = line_for(index);
+  const Key& key = offer.key;
+  const bool fits_the_list =
+      line.listed().empty() ||
+      (line.in_order_ && is_of_one_count(key, line.listed().front().key) &&
+       is_of_one_count(key, line.greatest_) && line.wait != Wait::look_up && !line.lists(key));
+  if ((flags & not_plain) != 0 || !offer.causes.empty() || is_automatic(key) ||
+      base <= drafts_.seal() || !fits_the_list || !line.ring_.add(offer, flags, base, arrival))
+      [[unlikely]] {
+    Held held(offer, base, arrival);
+    held.flags = flags;
+    list(line, std::move(held));
+    return line;
+  }
+  line.bytes_ += sizeof(Held) + offer.values.size();
+  bytes_ += sizeof(Held) + offer.values.size();
+  line.find_first();
+  if (line.first_key().seq == key.seq) line.wait = Wait::nothing;
+  return line;
 }
 
-Waiting::Line& Waiting::insert(std::uint32_t index, std::unique_ptr<Held> held) {
-  Line& line = line_for(index);
-  const Key key = held->key;
+[[gnu::noinline]] void Waiting::list(Line& line, Held&& held) {
+  const Key key = held.key;
+  if (!line.ring_.empty() && !is_of_one_count(key, line.ring_.first_key())) list_all(line);
   const std::size_t place = line.place_for(key);
   std::vector<Entry>& all = line.entries_;
   const bool is_first = place == line.first_;
   const bool is_last = place == all.size();
-  line.greatest_ = line.empty() ? key : std::max(line.greatest_, key);
-  line.in_order_ = (line.empty() || line.in_order_) && (is_first || all[place - 1].key <= key) &&
+  const bool is_only = is_first && is_last;
+  line.greatest_ = is_only ? key : std::max(line.greatest_, key);
+  line.in_order_ = (is_only || line.in_order_) && (is_first || all[place - 1].key <= key) &&
                    (is_last || key <= all[place].key);
-  const Instant hold = std::min(own_hold(*held), is_last ? end_of_time : all[place].hold);
-  const Uptime oldest = std::min(held->arrival.earliest, is_last ? never : all[place].oldest);
+  const Instant hold = std::min(own_hold(held), is_last ? end_of_time : all[place].hold);
+  const Uptime oldest = std::min(held.arrival.earliest, is_last ? never : all[place].oldest);
   for (std::size_t at = place; at > line.first_ && all[at - 1].hold > hold; --at)
     all[at - 1].hold = hold;
   for (std::size_t at = place; at > line.first_ && all[at - 1].oldest > oldest; --at)
     all[at - 1].oldest = oldest;
   line.spooled_ = std::min(line.spooled_, place - line.first_);
-  line.bytes_ += held->bytes();
-  bytes_ += held->bytes();
-  line.hold_ = std::min(line.hold_, hold);
-  if (is_first) line.wait = Wait::nothing;
-  const Entry entry{key, hold, oldest, held->is_plain() ? held->arrival.latest : never,
-                    held.release()};
+  line.bytes_ += held.bytes();
+  bytes_ += held.bytes();
+  Entry entry{key, hold, oldest, std::make_unique<Held>(std::move(held))};
   if (is_first && place > 0) {
-    all[--line.first_] = entry;
+    all[--line.first_] = std::move(entry);
   } else {
-    all.insert(all.begin() + static_cast<std::ptrdiff_t>(place), entry);
+    all.insert(all.begin() + static_cast<std::ptrdiff_t>(place), std::move(entry));
   }
-  return line;
+  line.find_first();
+  if (is_first && !line.ring_is_first_) line.wait = Wait::nothing;
 }
 
-void Waiting::pop_front(Line& line) {
-  std::unique_ptr<Held> held(&line.front());
-  const std::size_t bytes = held->bytes();
-  if (spare_.size() < spares_max && bytes <= spare_bytes_max) spare_.push_back(std::move(held));
-  if (line.spooled_ > 0) --line.spooled_;
+FLATTENED void Waiting::pop_front(Line& line) {
+  std::size_t bytes = 0;
+  if (line.ring_is_first_) {
+    bytes = sizeof(Held) + line.ring_.first_offer().values.size();
+    line.ring_.pop_front();
+  } else {
+    std::vector<Entry>& all = line.entries_;
+    bytes = std::exchange(all[line.first_].held, nullptr)->bytes();
+    if (line.spooled_ > 0) --line.spooled_;
+    if (2 * ++line.first_ > all.size()) {
+      all.erase(all.begin(), all.begin() + static_cast<std::ptrdiff_t>(line.first_));
+      line.first_ = 0;
+      if (all.capacity() > 4 * (all.size() + room_kept)) all.shrink_to_fit();
+    }
+  }
   line.bytes_ -= bytes;
   bytes_ -= bytes;
   line.wait = Wait::nothing;
-  std::vector<Entry>& all = line.entries_;
-  if (++line.first_ == all.size() || (line.first_ > left_few && 2 * line.first_ > all.size())) {
-    all.erase(all.begin(), all.begin() + static_cast<std::ptrdiff_t>(line.first_));
-    line.first_ = 0;
-    if (all.capacity() > 4 * (all.size() + room_kept)) all.shrink_to_fit();
-  }
-  line.hold_ = line.empty() ? end_of_time : all[line.first_].hold;
+  line.find_first();
+}
+
+[[gnu::noinline]] void Waiting::list_all(Line& line) {
+  if (line.ring_.empty()) return;
+  const Wait wait = line.wait;
+  for (Held& held : take(line.index)) list(line, std::move(held));
+  line.wait = wait;
 }
 
 void Waiting::erase_if(Line& line, const std::function<bool(Held&)>& erase) {
@@ -208,7 +241,9 @@ void Waiting::tidy() {
 Instant Waiting::seal_limit_of(const Line* line) const {
   if (hold_of(line) == end_of_time) return end_of_time;
   if (!sensors_.holds(line->index)) return drafts_.seal();  // It may yet inherit a correction.
-  return line->hold_ - ((line->front().flags & flag::corrected) != 0 ? correction_error : 1us);
+  const std::uint32_t flags =
+      line->ring_is_first_ ? line->ring_.front().flags : line->front().flags;
+  return line->hold_ - ((flags & flag::corrected) != 0 ? correction_error : 1us);
 }
 
 // A sensor that another writer has is in that writer's seal.
@@ -217,7 +252,8 @@ SealHold Waiting::hold() const {
   for (const Line& line : lines()) {
     // This runs in every turn, so most lines are passed by without their sensor's state. Only one
     // that is held can have a gap.
-    if (line.wait == Wait::gap && line.hold_ - correction_error >= least.at) continue;
+    if (line.empty() || (line.wait == Wait::gap && line.hold_ - correction_error >= least.at))
+      continue;
     const SensorState& sensor = sensors_[line.index];
     const Instant limit = sensor.rival ? end_of_time : seal_limit_of(&line);
     if (limit < least.at) least = {reason_for(line.wait), limit, never, sensor.id};
@@ -242,7 +278,8 @@ const Held* Waiting::oldest_effect() const {
 Uptime Waiting::oldest() const {
   Uptime oldest = never;
   for (const Line& line : lines()) {
-    if (!line.empty()) oldest = std::min(oldest, line.entries().front().oldest);
+    oldest = std::min(
+        {oldest, line.ring_.oldest(), line.listed().empty() ? never : line.listed()[0].oldest});
   }
   return oldest;
 }

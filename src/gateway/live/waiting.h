@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "gateway/door/sensors.h"
+#include "gateway/live/ring.h"
 #include "gateway/outbox/outbox.h"
 
 namespace freezeframe::gateway {
@@ -26,10 +27,9 @@ class Waiting {
   // A record stays where it was first put. Only these move, when one overtakes others.
   struct Entry {
     Key key;
-    Instant hold;       // The seal must stay below this, for it and those behind it.
-    Uptime oldest;      // The earliest arrival among those.
-    Uptime plain_came;  // Its arrival, if it has a time and no cause. Otherwise `never`.
-    Held* held = nullptr;
+    Instant hold;   // The seal must stay below this, for it and those behind it.
+    Uptime oldest;  // The earliest arrival among those.
+    std::unique_ptr<Held> held;
 
     Held& record() const { return *held; }
   };
@@ -37,59 +37,58 @@ class Waiting {
   using HeldRange = decltype(std::span<const Entry>() | std::views::transform(&Entry::record));
 
  public:
-  // In order of arrival or, within a session, of number.
+  // In order of arrival or, within a session, of number. Plain records are in its ring, and any
+  // others in its list. While the ring has any, all are of one count, and so merge by number.
   class Line {
    public:
     std::uint32_t index = 0;
     Wait wait = Wait::nothing;
     Instant gap_until;  // With `Wait::gap`: it ends once the sources are read through this.
 
-    bool empty() const { return first_ == entries_.size(); }
-    std::size_t size() const { return entries_.size() - first_; }
-    HeldRange records() const { return records_from(0); }
-    Held& front() const { return *entries_[first_].held; }
-    const Key& first_key() const { return entries_[first_].key; }
-    bool has(const Key& key) const;
-
-    // When the first came, if it can wait only for its turn. This spares a miss of the cache.
-    std::optional<Uptime> plain_first_came() const {
-      const Uptime came = entries_[first_].plain_came;
-      return came != never ? std::optional(came) : std::nullopt;
+    bool empty() const { return bytes_ == 0; }
+    std::size_t size() const { return ring_.size() + listed().size(); }
+    const Key& first_key() const {
+      return ring_is_first_ ? ring_.first_key() : entries_[first_].key;
     }
+    bool has(const Key& key) const { return ring_.has(key) || lists(key); }
 
-    // Fetches so many records from the nth on, as far as there are any.
-    [[gnu::always_inline]] void prefetch(std::size_t nth, std::size_t count) const {
-      for (; count > 0 && nth < size(); --count, ++nth)
-        Waiting::prefetch(entries_[first_ + nth].held);
-    }
+    // Null unless it has the first record.
+    const Ring* leading_ring() const { return ring_is_first_ ? &ring_ : nullptr; }
 
-    // Without the first ones, which are known to be in the spool.
-    HeldRange perhaps_unspooled();
+    // One from the ring is a copy, which lasts until the next call.
+    Held& front() const;
+
+    // Those in the list. That is all, if they are of several counts or wait for a look-up.
+    HeldRange records() const { return listed() | std::views::transform(&Entry::record); }
+
+    // Calls `visit(arrival, offer, base)` for each count's records in order. Unless it is for
+    // `all`, it may leave out those that came after `arrived_by`, or are in the spool.
+    void for_spool(bool all, Uptime arrived_by,
+                   const std::function<void(Arrival&, const Offer&, Instant)>& visit);
     std::size_t bytes() const { return bytes_; }
 
    private:
     friend Waiting;
 
-    std::span<const Entry> entries() const { return std::span(entries_).subspan(first_); }
-    HeldRange records_from(std::size_t nth) const {
-      return entries().subspan(nth) | std::views::transform(&Entry::record);
-    }
+    std::span<const Entry> listed() const { return std::span(entries_).subspan(first_); }
+    bool lists(const Key& key) const;
     std::size_t place_for(const Key& key);
+    void find_first();
 
     Instant hold_ = end_of_time;
-    std::vector<Entry> entries_;
-    std::size_t first_ = 0;
     std::size_t bytes_ = 0;
-    Key greatest_;             // Since it was last empty.
+    bool ring_is_first_ = false;
+    bool in_order_ = true;  // The list's keys are, since it was last empty.
+    std::size_t first_ = 0;
+    std::vector<Entry> entries_;
+    Ring ring_;
+    Key greatest_;             // In the list, since it was last empty.
     std::size_t spooled_ = 0;  // How many from `first_` on.
-    bool in_order_ = true;     // Of their keys, since it was last empty.
+    mutable std::unique_ptr<Held> copy_;
   };
 
   Waiting(Context& context, Sensors& sensors, const Outbox& drafts)
       : context_(context), sensors_(sensors), drafts_(drafts) {}
-  Waiting(const Waiting&) = delete;
-  Waiting& operator=(const Waiting&) = delete;
-  ~Waiting();
 
   // A line's `wait` is `nothing` whenever it has a new first record.
   Line& push(std::uint32_t index, Held held);
@@ -98,6 +97,7 @@ class Waiting {
   Line& insert(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base,
                const Arrival& arrival);
   void pop_front(Line& line);
+  void list_all(Line& line);  // Empties its ring into its list.
   void erase_if(Line& line, const std::function<bool(Held&)>& erase);
   std::vector<Held> take(std::uint32_t index);
   std::vector<Held> take_all();
@@ -112,20 +112,16 @@ class Waiting {
     return line_of(index) != nullptr && line_of(index)->has(key);
   }
 
-  // Fetches both ends of the sensor's line. Whether it has one cannot be foreseen, so in
-  // place of a branch this may fetch another's.
+  // Fetches the sensor's line. Whether it has one cannot be foreseen, so in place of a branch this
+  // may fetch another's.
   [[gnu::always_inline]] void prefetch(std::uint32_t index) const {
-    if (count_ < lines_few || index >= places_.size()) return;
-    const Line& line = lines_[std::max(places_[index], 1U) - 1];
-    __builtin_prefetch(line.entries_.data() + line.first_, 1);
-    __builtin_prefetch(line.entries_.data() + line.entries_.size(), 1);
+    for (std::size_t at = 0; has_many(index) && at < sizeof(Line); at += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(&some_line(index)) + at, 1);
   }
 
-  // Once those have come: fetches the first records, if this key comes before them.
+  // Once that has come: fetches the key's place in it.
   [[gnu::always_inline]] void prefetch_behind(std::uint32_t index, const Key& key) const {
-    if (count_ < lines_few || index >= places_.size() || places_[index] == 0) return;
-    const Line& line = lines_[places_[index] - 1];
-    if (!line.empty() && line.first_key().seq == key.seq + 1) line.prefetch(0, 2);
+    if (has_many(index)) some_line(index).ring_.prefetch(key.seq);
   }
 
   // Until `tidy`, some may be empty.
@@ -165,15 +161,14 @@ class Waiting {
  private:
   static constexpr std::size_t lines_few = 16;
 
-  [[gnu::always_inline]] static void prefetch(const Held* held) {
-    for (const std::size_t at : {0, 64, 128, 168})
-      __builtin_prefetch(reinterpret_cast<const char*>(held) + at, 1);
+  bool has_many(std::uint32_t index) const { return count_ >= lines_few && index < places_.size(); }
+  const Line& some_line(std::uint32_t index) const {
+    return lines_[std::max(places_[index], 1U) - 1];
   }
 
   Instant own_hold(const Held& held) const;
   Line& line_for(std::uint32_t index);
-  std::unique_ptr<Held> new_held();
-  Line& insert(std::uint32_t index, std::unique_ptr<Held> held);
+  void list(Line& line, Held&& held);
 
   Context& context_;
   Sensors& sensors_;
@@ -182,7 +177,6 @@ class Waiting {
   std::size_t count_ = 0;
   std::vector<std::uint32_t> places_;  // By sensor: one more than its place in `lines_`, or zero.
   std::vector<std::uint32_t> vacant_;  // The same of lines that were empty, since the last `tidy`.
-  std::vector<std::unique_ptr<Held>> spare_;  // The last is the most likely to be in the cache.
   std::size_t bytes_ = 0;
 };
 
