@@ -87,8 +87,10 @@ void Analyst::learn_classes(reads::Placement& placement) const {
 void Analyst::on_message(Peer from, Message&& message, Now now) {
   // A few readers make no crowd, so some are told of one for half of the time.
   auto* reply = std::get_if<ReadReply>(std::get_if<ReadMessage>(&message.body));
-  if (reply != nullptr && seed_ / 16 % 3 == 0)
+  if (reply != nullptr && seed_ / 16 % 3 == 0) {
     reply->crowded = now.steady.time_since_epoch() / 1s % 2 == 0;
+    reply->has_room = seed_ / 48 % 3 != 0;
+  }
   reader_.on_message(from, std::move(message), now);
 }
 

@@ -57,6 +57,13 @@ TEST(Placement, TidewaterTakesOneStreamForEachGroup) {
   }
 }
 
+TEST(Placement, AWriterWithPartOfAGroupsLoadIsNotSplit) {
+  const Spread spread =
+      register_writers(10, {840, 480, 350, 280, 230, 200, 180, 160, 145, 135}, 3e6);
+  EXPECT_EQ(spread.streams, 13U);
+  EXPECT_LE(spread.heaviest, 1.23);
+}
+
 TEST(Placement, LightGatewaysDoNotAllGoToTheLightestGroup) {
   CatalogRig rig(2, 0);
   ASSERT_TRUE(rig.change(RegisterSensors{"live", make_specs("heavy", 200, 1000)}));

@@ -113,6 +113,20 @@ TEST_P(Rests, ACrowdCostsOneRowFromEachPeerForEachSealHoweverManyWrite) {
   EXPECT_LE(worst_lag(), 4ms);
 }
 
+TEST_P(Rests, AReplicaThatDoesNotServeTheCrowdGetsOnlyHeartbeatsFromItsPeers) {
+  rows_from_peers = 0;
+  instants.clear();
+  rig.run_rounds(900, [&](std::uint64_t seq) {
+    for (Station* gateway : gateways) gateway->send({sensor, seq, rig.now()});
+    const Instant at = rig.now() + 3ms;
+    const Read read{.id = ReadId(++reads), .query = PictureQuery{at}, .wait = 1s, .alone = true};
+    rig.carry(reader.seat.peer, peer_of(NodeId{0}), {GroupId{}, ReadMessage(read)});
+    instants[read.id] = at;
+  });
+  EXPECT_LE(rows_from_peers, 2 * 12);
+  EXPECT_LE(worst_lag(), 4ms);
+}
+
 TEST_P(Rests, TheyEndSoonAfterThePicturesAndAreNotTakenForADeath) {
   run(50, false);
   EXPECT_GT(run(400, false), 100);
@@ -149,6 +163,24 @@ TEST_P(RestsOfAPair, ADeathInOneHoldsNoPictureForLongerThanATakeover) {
 }
 
 INSTANTIATE_TEST_SUITE_P(InAPair, RestsOfAPair, testing::Values(true));
+
+// Batches a second, with no reader. The seal waits out the lateness unless the sensor is rising.
+double batches_behind_a_long_lateness(bool rising) {
+  Rig rig{{.lateness = 60ms}};
+  rig.on_demand = true;
+  const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = rising});
+  Station& gateway = rig.add_gateway({sensor}, {.slot = "north"});
+  const auto send = [&](std::uint64_t seq) { gateway.send({sensor, seq, rig.now()}); };
+  rig.run_rounds(200, send);
+  const std::uint64_t before = gateway.core().status().batches;
+  rig.run_rounds(1000, send);
+  return static_cast<double>(gateway.core().status().batches - before);
+}
+
+TEST(LongLateness, MakesBatchesFewerOnlyIfTheSealWaitsItOut) {
+  EXPECT_LT(batches_behind_a_long_lateness(false), 90);
+  EXPECT_GE(batches_behind_a_long_lateness(true), 250);
+}
 
 }  // namespace
 }  // namespace freezeframe::gateway

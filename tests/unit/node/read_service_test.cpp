@@ -119,6 +119,40 @@ TEST_F(ReadServiceTest, ManyLiveReadersAreACrowdUntilTheyStop) {
   EXPECT_FALSE(replies.back().crowded);
 }
 
+TEST_F(ReadServiceTest, ACrowdOfTooManyReadersSpreadsUntilItHasShrunk) {
+  const auto has_room_for = [&](std::uint64_t readers) {
+    for (int round = 0; round < 12; ++round, now.steady += timing::crowd_counted_over) {
+      for (std::uint64_t peer = 1; peer <= readers; ++peer)
+        ask({.query = PictureQuery{start}, .alone = true}, client_peer(peer));
+    }
+    EXPECT_TRUE(replies.back().crowded);
+    return replies.back().has_room;
+  };
+  EXPECT_TRUE(has_room_for(Crowd::readers_max));
+  EXPECT_FALSE(has_room_for(Crowd::readers_max + 1));
+  EXPECT_FALSE(has_room_for(Crowd::readers_max / 3 + 1)) << "the other replicas have as many";
+  EXPECT_TRUE(has_room_for(Crowd::readers_max / 3));
+}
+
+TEST_F(ReadServiceTest, SoDoesOneThatReadsTooMuch) {
+  for (std::size_t nth = 0; nth < Crowd::bytes_max / Crowd::read_bytes + 2; ++nth)
+    ask({.query = PictureQuery{start}, .alone = true});
+  EXPECT_TRUE(replies.front().has_room);
+  EXPECT_FALSE(replies.back().has_room);
+}
+
+TEST_F(ReadServiceTest, WhileACrowdDoesNotAskAheadItsNextBatchIsAskedForAnyway) {
+  constexpr Duration period = timing::crowd_batch_period;
+  now.wall = start - start.time_since_epoch() % period + period + 1ms;
+  own_row = Row{.sealed = stable = held = now.wall - 1ms};
+  ask({.query = PictureQuery{stable}, .alone = true});
+  turn();
+  EXPECT_FALSE(expected);
+  ask({.query = PictureQuery{stable}, .alone = true});
+  turn();
+  EXPECT_EQ(expected, stable + period);
+}
+
 TEST_F(ReadServiceTest, AReadAskedAloneGetsOneReplyOnceItIsFinal) {
   own_row = Row{.sealed = held};
   ask({.query = PictureQuery{start + 1ms}, .wait = 1s, .alone = true});

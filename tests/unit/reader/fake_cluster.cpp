@@ -193,6 +193,7 @@ bool FakeCluster::serve(NodeId id, const Read& read, Uptime until, Machine* aske
   ReadReply reply{read.id, ReadReply::Outcome::refused, replica.frontier, replica.epoch.term,
                   shard.roster};
   reply.crowded = replica.crowded;
+  reply.has_room = replica.has_room;
   if (replica.refusal) {
     reply.error = {*replica.refusal, "planted"};
   } else if (at <= replica.frontier || (read.provisional && at <= replica.held)) {

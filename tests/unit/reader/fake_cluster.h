@@ -22,6 +22,7 @@ class FakeCluster final : public Network {
     Epoch epoch;
     bool any_two = false;
     bool crowded = false;
+    bool has_room = false;
     bool paused = false;
     Uptime works_until = long_ago;  // Its disk gives no answer before then.
     bool gets_on = false;           // And whether it shows progress meanwhile.

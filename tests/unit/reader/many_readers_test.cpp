@@ -84,6 +84,47 @@ TEST_F(LiveReads, InACrowdAPausedReplicaCostsAFewMilliseconds) {
   EXPECT_EQ(answered, 2) << "the next goes to another";
 }
 
+class LiveReadsOfASmallCrowd : public LiveReads {
+ protected:
+  LiveReadsOfASmallCrowd() {
+    set_room(true);
+    EXPECT_NE(&join_a_crowd(), &cluster.node(0)) << "its own favourite is not the front";
+  }
+
+  void set_room(bool has_room) {
+    for (const std::uint32_t id : {0, 1, 2}) cluster.node(id).has_room = has_room;
+  }
+
+  // A hundred a second. Gives how many went to the front.
+  std::size_t read(int count) {
+    const std::size_t before = cluster.node(0).requests;
+    for (; count > 0; --count) {
+      read_in(3ms);
+      keep_up_for(10ms);
+    }
+    return cluster.node(0).requests - before;
+  }
+};
+
+TEST_F(LiveReadsOfASmallCrowd, GoToTheFrontWhileItHasRoom) {
+  EXPECT_EQ(read(50), 50U);
+  set_room(false);
+  EXPECT_EQ(read(50), 1U);
+  set_room(true);
+  read(100);
+  EXPECT_EQ(read(50), 50U);
+  EXPECT_EQ(requests(), 250U);
+}
+
+TEST_F(LiveReadsOfASmallCrowd, SeldomTryAFrontThatDoesNotAnswerAndReturnOnceItDoes) {
+  cluster.node(0).paused = true;
+  EXPECT_LE(read(300), 10U);
+  EXPECT_EQ(answered, 300);
+  cluster.node(0).paused = false;
+  read(100);
+  EXPECT_EQ(read(50), 50U);
+}
+
 TEST_F(LiveReads, InACrowdAnUnstableInstantIsRefusedAtItsDeadline) {
   join_a_crowd();
   read_in(1ms, 30ms);
