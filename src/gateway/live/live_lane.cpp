@@ -1,6 +1,7 @@
 #include "gateway/live/live_lane.h"
 
 #include "base/check.h"
+#include "gateway/live/slack.h"
 
 namespace freezeframe::gateway {
 namespace {
@@ -345,8 +346,12 @@ Uptime LiveLane::on_turn() {
   const bool can_wait = !context_.policy.has_callers && group_.stream.is_open() &&
                         bytes_blocked_ == 0 &&
                         group_.stream.writer()->awaited() > gap_ends - group_.stream.lateness();
+  const Duration slack =
+      context_.policy.has_callers
+          ? 0ns
+          : slack_behind(context_.clock, group_.drafts.seal(), group_.stream.lateness());
   if (gap_ends != end_of_time && !can_wait)
-    next = std::min(next, now + (gap_ends - context_.clock));
+    next = std::min(next, now + std::max(gap_ends - context_.clock, slack));
   return std::min(next, key_lookup_.on_turn(in_doubt));
 }
 
