@@ -158,9 +158,11 @@ std::vector<GroupId> place_sensors(const Catalog& catalog, const Dataset& datase
   const double mean = static_cast<double>(total) / static_cast<double>(filled.size());
   const auto whole_list = static_cast<double>(others.earlier_load + to_place + others.later_load);
   // Each group that a writer is spread over costs it a stream, so only a small one fills a gap.
-  const bool stays_whole =
-      whole_list * unevenness_max >= mean ||
-      (whole_list * whole_writers_per_group >= mean && (beside.empty() || others.earlier_load > 0));
+  const bool fits_beside = others.earlier_load == 0 && !beside.empty() &&
+                           filled.contains(beside[0]) &&
+                           static_cast<double>(filled.at(beside[0])) + whole_list <= mean;
+  const bool stays_whole = whole_list * unevenness_max >= mean ||
+                           (whole_list * whole_writers_per_group >= mean && !fits_beside);
   if (dataset_rate >= 1 && stays_whole) {
     const bool goes_on = others.earlier_load > 0 && !beside.empty() && filled.contains(beside[0]);
     // Whole sensors may have left the groups of the earlier requests a little short.
