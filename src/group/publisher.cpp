@@ -400,7 +400,8 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
   const bool is_for_a_reader = wanted != end_of_time && row.sealed >= wanted;
   if (is_for_a_reader && std::exchange(held_for_reader_, wanted) != wanted)
     held_for_reader_at_ = now.steady;
-  const bool wants_seals = now.steady < crowd_read_at_ + timing::heartbeat;
+  const bool wants_seals = now.steady < crowd_read_at_ + timing::heartbeat &&
+                           state_.vote.accepted->level >= FeatureLevel::release_0_10;
   const bool gets_seals = now.steady < seals_asked_at_ + timing::seals_sent_for / 2;
   // The longer a wait has lasted, the less another question is likely to end it.
   const auto ask_at = [&] {

@@ -87,15 +87,6 @@ constexpr Duration readers_last = 1s;
 
 Duration times(Duration span, double factor) { return std::chrono::round<Duration>(span * factor); }
 
-Duration slack_of(const Context& context, const Pacer::State& state) {
-  return state.prompt ? 0ns : slack_behind(context.clock, state.seal, state.lateness);
-}
-
-// Behind a long lateness, instants that are this close share a batch, or wait for the next.
-Duration batches_apart(const Context& context, const Pacer::State& state) {
-  return state.wanted ? 0ns : 2 * slack_of(context, state);
-}
-
 }  // namespace
 
 bool Pacer::spares_batches(const State& state) const {
@@ -138,8 +129,7 @@ Duration Pacer::period(const State& state) const {
   const Duration longest = unawaited_period(state);
   const Duration drawn = longest - shorter_by_;
   if (state.awaited <= state.seal + longest) return longest;
-  const Instant latest = state.awaited - std::max(times(options.batch_period, awaited_clearance),
-                                                  batches_apart(context_, state));
+  const Instant latest = state.awaited - times(options.batch_period, awaited_clearance);
   return std::max(options.batch_period, std::min(state.seal + drawn, latest) - state.seal);
 }
 
@@ -171,8 +161,7 @@ Uptime Pacer::free_at(const State& state) const {
   const auto excess = static_cast<double>(
       std::clamp(state.unacked_batches, unacked_batches_usual, unacked_batches_many) -
       unacked_batches_usual);
-  return cut_at_ + std::max(times(context_.setup.options.batch_period, awaited_wait * (1 + excess)),
-                            batches_apart(context_, state));
+  return cut_at_ + times(context_.setup.options.batch_period, awaited_wait * (1 + excess));
 }
 
 Uptime Pacer::rested_at(const State& state) const {
@@ -217,8 +206,9 @@ bool Pacer::is_due(const State& state, Instant reachable_seal) {
 // A script's caller, a move or an effect may be waiting for any record.
 Uptime Pacer::records_awaited_at(const State& state) const {
   if (state.stuck_behind > behind_per_rest * held_period) return never;
-  const Duration slack = slack_of(context_, state);
-  if (state.prompt || state.held) return context_.now.steady + slack;
+  if (state.prompt) return context_.now.steady;
+  const Duration slack = slack_behind(context_.clock, state.seal, state.lateness);
+  if (state.held) return context_.now.steady + slack;
   if (state.awaited > context_.clock + 1s) return never;
   const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns);
   return context_.now.steady + (std::max(from, context_.clock + slack) - context_.clock);
