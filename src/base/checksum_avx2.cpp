@@ -6,7 +6,12 @@
 namespace freezeframe {
 
 uint64_t checksum_avx2(const void* data, size_t size, uint64_t seed) {
-  return XXH3_64bits_withSeed(data, size, seed);
+  const uint64_t hash = XXH3_64bits_withSeed(data, size, seed);
+#ifdef __AVX2__
+  // GCC 12 leaves this out. On Intel's cores, older vector instructions then stall.
+  __builtin_ia32_vzeroupper();
+#endif
+  return hash;
 }
 
 }  // namespace freezeframe
