@@ -26,11 +26,25 @@ constexpr std::size_t usual_values_size = 192;  // Of a streak.
 constexpr std::size_t value_words = 4;
 using ValueWords = std::array<std::uint64_t, value_words>;
 
+template <class Word>
+void multiply(Word& word, std::uint64_t factor) {
+  word *= factor;
+}
+
+#if defined(__x86_64__) && !defined(__clang__)
+// On Intel's recent cores this instruction also waits for the old value of its result's register.
+// The compiler would give all chains the same one, and hashing would take three times as long.
+[[gnu::target("arch=x86-64-v4")]] inline void multiply(LanesOf<std::uint64_t, 8>& word,
+                                                       std::uint64_t factor) {
+  asm("vpmullq %1, %0, %0" : "+v"(word) : "v"(LanesOf<std::uint64_t, 8>{} + factor));
+}
+#endif
+
 // The finaliser of SplitMix64: one-to-one, and each bit in changes half the bits out.
 template <class Word>
 void mix(Word& word) {
-  word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9;
-  word = (word ^ word >> 27) * 0x94D049BB133111EB;
+  multiply(word ^= word >> 30, 0xBF58476D1CE4E5B9);
+  multiply(word ^= word >> 27, 0x94D049BB133111EB);
   word ^= word >> 31;
 }
 
@@ -83,12 +97,13 @@ struct LaneSums {
   }
 
   DigestSum total() const {
-    DigestSum sum;
-    for (std::size_t lane = 0; lane < lanes; ++lane) {
-      sum += {records[lane], bottom[lane], top[lane]};
-      sum += {0, middle[lane] << 32, middle[lane] >> 32};
-    }
-    return sum;
+    const auto all = [](const Lanes& parts) {
+      std::uint64_t sum = 0;
+      for (std::size_t lane = 0; lane < lanes; ++lane) sum += parts[lane];
+      return sum;
+    };
+    DigestSum sum{all(records), all(bottom), all(top)};
+    return sum += {0, all(middle) << 32, all(middle) >> 32};
   }
 };
 
@@ -133,17 +148,28 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     }
   }
 
+  // It must be all that is added.
   void add(const RunColumns& run) {
-    const std::size_t size = size_of(*run.layout);
-    for (std::size_t first = run.first_own(); first < run.count;) {
-      const std::size_t count = std::min(run.count - first, chunk_rows - rows_);
-      spread(sensor_and_session, Column{raw(run.sensor)}, run.sessions, 32, first, count);
-      spread(seq, run.seqs, {}, 0, first, count);
-      spread(stamp, run.stamps, {}, 0, first, count);
-      spread(logical_and_flags, run.logicals, run.flags, 32, first, count);
-      spread(time, run.stamps, run.leads, 0, first, count);
-      add_values(run.layout, run.rows + first * size, count);
-      first += count;
+    facts_ = facts_of(*run.layout);
+    // A run mostly has one session, and then all its chains start alike.
+    const bool one_start = run.sessions.is_constant();
+    Start start{Lanes{} + facts_.seed, Lanes{} + ~facts_.seed, sensor_and_session};
+    if (one_start) {
+      std::uint64_t low = facts_.seed;
+      std::uint64_t high = ~low;
+      mix(low += pair(run.sensor, run.sessions.first));
+      mix(high += pair(run.sensor, run.sessions.first));
+      start = {Lanes{} + low, Lanes{} + high, seq};
+    }
+    for (std::size_t first = run.first_own(); first < run.count; first += chunk_rows) {
+      rows_ = std::min(run.count - first, chunk_rows);
+      if (!one_start) spread(sensor_and_session, Column{raw(run.sensor)}, run.sessions, 32, first);
+      spread(seq, run.seqs, {}, 0, first);
+      spread(stamp, run.stamps, {}, 0, first);
+      spread(logical_and_flags, run.logicals, run.flags, 32, first);
+      spread(time, run.stamps, run.leads, 0, first);
+      spread_values(run.rows + first * facts_.size);
+      hash_rows([&](std::size_t) { return start; });
     }
   }
 
@@ -173,21 +199,29 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     words = first_value + value_words
   };
 
+  // The chains of some rows, before that word.
+  struct Start {
+    Lanes low;
+    Lanes high;
+    Word word;
+  };
+
   static std::uint64_t pair(auto low, std::uint32_t high) {
     return static_cast<std::uint32_t>(low) | std::uint64_t{high} << 32;
   }
 
-  // The word is `low + (high << shift)`, for so many of their rows from `first` on.
-  void spread(Word word, const Column& low, const Column& high, unsigned shift, std::size_t first,
-              std::size_t count) {
+  // The word is `low + (high << shift)`, for their rows from `first` on.
+  void spread(Word word, const Column& low, const Column& high, unsigned shift, std::size_t first) {
+    const std::size_t count = rows_;
     const auto on_line = [](const Column& column, std::uint64_t number) {
       return column.is_line() ? number : 0;
     };
     const std::uint64_t step = on_line(low, low.step) + (on_line(high, high.step) << shift);
     const std::uint64_t start = on_line(low, low.first) + (on_line(high, high.first) << shift);
     Lanes entries = start + first * step + numbers_ * step;
-    std::uint64_t* __restrict to = &columns_[word][rows_];
-    for (std::size_t row = 0; row < count; row += lanes, entries += lanes * step)
+    std::uint64_t* __restrict to = columns_[word].data();
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < chunk_rows; row += lanes, entries += lanes * step)
       std::memcpy(to + row, &entries, sizeof entries);
     const auto add_listed = [&](const Column& column, unsigned by) {
       if (column.is_line()) return;
@@ -196,6 +230,32 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     };
     add_listed(low, 0);
     add_listed(high, shift);
+  }
+
+  // A run has slack after its rows, so each can be read as four words.
+  void spread_values(const std::uint8_t* from) {
+    static_assert(row_slack >= sizeof(ValueWords));
+    alignas(sizeof(Lanes)) std::array<ValueWords, chunk_rows> rows;  // NOLINT(*-member-init)
+    const std::size_t count = rows_;
+    const std::size_t size = facts_.size;
+    if (size > sizeof(ValueWords)) {
+      for (std::size_t row = 0; row < count; ++row)
+        get_words({from + row * size, size}, facts_, rows[row]);
+    } else {
+      using Four = LanesOf<std::uint64_t, value_words>;
+#pragma GCC unroll 8
+      for (std::size_t row = 0; row < count; ++row) {
+        Four words;
+        std::memcpy(&words, from + row * size, sizeof words);
+        std::memcpy(&rows[row], &words, sizeof words);
+      }
+    }
+    const ValueWords mask = facts_.mask;
+    for (std::size_t row = 0; row < chunk_rows; ++row) {
+#pragma GCC unroll 4
+      for (std::size_t word = 0; word < value_words; ++word)
+        columns_[first_value + word][row] = rows[row][word] & mask[word];
+    }
   }
 
   // It sets whole vectors, and the next streak writes over the rows that were too many.
@@ -260,16 +320,17 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
   }
 
   // Two chains of 64 bits for each row, which differ in how they start.
-  template <std::size_t abreast>
-  void hash_from(std::size_t first) {
+  template <std::size_t abreast, class StartAt>
+  void hash_from(std::size_t first, StartAt start_at) {
     std::array<Lanes, abreast> low;   // NOLINT(*-member-init)
     std::array<Lanes, abreast> high;  // NOLINT(*-member-init)
 #pragma GCC unroll 4
     for (std::size_t i = 0; i < abreast; ++i) {
-      std::memcpy(&low[i], &columns_[seed][first + i * lanes], sizeof(Lanes));
-      high[i] = ~low[i];
+      const Start start = start_at(first + i * lanes);
+      low[i] = start.low;
+      high[i] = start.high;
     }
-    for (std::size_t word = seed + 1; word < words; ++word) {
+    for (std::size_t word = start_at(first).word; word < words; ++word) {
 #pragma GCC unroll 4
       for (std::size_t i = 0; i < abreast; ++i) {
         Lanes entries;
@@ -286,13 +347,26 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
   }
 
   // Eight vectors of chains at a time keep the multipliers busy, and stay in registers.
-  void hash() {
-    constexpr std::size_t abreast = 4;
-    take_values();
+  template <class StartAt>
+  void hash_rows(StartAt start_at) {
     std::size_t first = 0;
-    for (; first + lanes < rows_; first += abreast * lanes) hash_from<abreast>(first);
-    if (first < rows_) hash_from<1>(first);
-    rows_ = rows_with_values_ = 0;
+    for (; first + 2 * lanes < rows_; first += 4 * lanes) hash_from<4>(first, start_at);
+    if (first + lanes < rows_) {
+      hash_from<2>(first, start_at);
+    } else if (first < rows_) {
+      hash_from<1>(first, start_at);
+    }
+    rows_ = 0;
+  }
+
+  void hash() {
+    take_values();
+    hash_rows([this](std::size_t row) {
+      Lanes seeds;
+      std::memcpy(&seeds, &columns_[seed][row], sizeof seeds);
+      return Start{seeds, ~seeds, sensor_and_session};
+    });
+    rows_with_values_ = 0;
   }
 
   alignas(sizeof(Lanes)) std::array<std::array<std::uint64_t, chunk_rows + lanes>, words> columns_;
