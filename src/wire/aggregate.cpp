@@ -144,32 +144,30 @@ void add_reals(Aggregate& into, const std::uint8_t* first, std::size_t stride, s
   }
 }
 
-// Of floats, from their bits: in one word, or in a lane for each channel.
-template <class Signed, class Unsigned>
+// Of floats, from their bits.
 struct FloatSpread {
-  Signed least = Signed{} + INT32_MAX;
-  Signed greatest = Signed{} + INT32_MIN;
-  Unsigned below_smallest = Unsigned{} + UINT32_MAX;  // Zero wraps round, and so does not count.
+  std::int32_t least = INT32_MAX;
+  std::int32_t greatest = INT32_MIN;
+  std::uint32_t below_smallest = UINT32_MAX;  // Zero wraps round, and so does not count.
 
-  static Signed ordered(const Signed& bits) { return bits ^ (bits >> 31 & INT32_MAX); }
+  static std::int32_t ordered(std::int32_t bits) { return bits ^ (bits >> 31 & INT32_MAX); }
 
-  void cover(const Signed& bits) {
-    const Signed rank = ordered(bits);
-    const Unsigned below = Unsigned(bits & INT32_MAX) - 1;
+  void cover(std::int32_t bits) {
+    const std::int32_t rank = ordered(bits);
+    const std::uint32_t below = static_cast<std::uint32_t>(bits & INT32_MAX) - 1;
     const auto [low, high, small] = *this;
     least = rank < low ? rank : low;
     greatest = rank > high ? rank : high;
     below_smallest = below < small ? below : small;
   }
 };
-using OneSpread = FloatSpread<std::int32_t, std::uint32_t>;
 
 // A double has 29 bits more than a float. So a few floats that are alike in size sum exactly in
 // one, in any order. Returns false, having done nothing, for others.
 constexpr int floats_bits = 9;
 constexpr std::size_t floats_at_once = 1 << floats_bits;
 constexpr std::size_t floats_min = 2;
-bool add_if_alike(Aggregate& into, const OneSpread& spread, double sum) {
+bool add_if_alike(Aggregate& into, const FloatSpread& spread, double sum) {
   constexpr int fraction_bits = 23;
   constexpr int spread_max = 28 - floats_bits;
   const auto [least, greatest, below_smallest] = spread;
@@ -179,45 +177,70 @@ bool add_if_alike(Aggregate& into, const OneSpread& spread, double sum) {
     return false;
   }
   add_exactly(into.sum, sum);
-  into.min = std::min<double>(into.min, std::bit_cast<float>(OneSpread::ordered(least))) + 0.0;
-  into.max = std::max<double>(into.max, std::bit_cast<float>(OneSpread::ordered(greatest))) + 0.0;
+  into.min = std::min<double>(into.min, std::bit_cast<float>(FloatSpread::ordered(least))) + 0.0;
+  into.max = std::max<double>(into.max, std::bit_cast<float>(FloatSpread::ordered(greatest))) + 0.0;
   return true;
 }
 
 constexpr std::size_t lanes = 8;
 using NarrowLanes = LanesOf<std::uint32_t, lanes>;
-using SignedNarrowLanes = LanesOf<std::int32_t, lanes>;
+using Floats = LanesOf<float, lanes>;
 using HalfOfFloats = LanesOf<float, lanes / 2>;
 using HalfOfSums = LanesOf<double, lanes / 2>;
 
-// For up to so many channels.
+// For up to so many channels. A NaN may be missed by the bounds, but not by the sum.
 VECTORISED void add_float_lanes(std::span<Aggregate> channels, const std::uint8_t* first,
                                 std::size_t stride, std::size_t count,
                                 std::array<bool, lanes>& added) {
-  FloatSpread<SignedNarrowLanes, NarrowLanes> spread;
-  HalfOfSums low{};
-  HalfOfSums high{};
-  const auto add = [](HalfOfSums& sums, const std::uint8_t* from) {
-    HalfOfFloats floats;
-    std::memcpy(&floats, from, sizeof floats);
-    sums += HalfOfSums{floats[0], floats[1], floats[2], floats[3]};
+  const auto row = [=](std::size_t i) {
+    Floats floats;
+    std::memcpy(&floats, first + i * stride, sizeof floats);
+    return floats;
   };
-#pragma GCC unroll 2
-  for (std::size_t i = 0; i < count; ++i) {
-    SignedNarrowLanes bits;
-    std::memcpy(&bits, first + i * stride, sizeof bits);
-    spread.cover(bits);
-    add(low, first + i * stride);
-    add(high, first + i * stride + sizeof(HalfOfFloats));
+  const auto half_row = [=](std::size_t i, std::size_t half) {
+    HalfOfFloats floats;
+    std::memcpy(&floats, first + i * stride + half * sizeof floats, sizeof floats);
+    return HalfOfSums{floats[0], floats[1], floats[2], floats[3]};
+  };
+  const auto lesser = [](const Floats& one, const Floats& other) {
+    return one < other ? one : other;
+  };
+  const auto greater = [](const Floats& one, const Floats& other) {
+    return one > other ? one : other;
+  };
+  Floats least = row(0);
+  Floats greatest = least;
+  HalfOfSums low = count % 2 == 1 ? half_row(0, 0) : HalfOfSums{};
+  HalfOfSums high = count % 2 == 1 ? half_row(0, 1) : HalfOfSums{};
+  for (std::size_t i = count % 2; i < count; i += 2) {
+    least = lesser(least, lesser(row(i), row(i + 1)));
+    greatest = greater(greatest, greater(row(i), row(i + 1)));
+    low += half_row(i, 0) + half_row(i + 1, 0);
+    high += half_row(i, 1) + half_row(i + 1, 1);
   }
-  const std::array sum{low[0], low[1], low[2], low[3], high[0], high[1], high[2], high[3]};
-  const auto [least, greatest, below_smallest] = spread;
+  const auto below = [](const Floats& floats) { return (NarrowLanes(floats) & INT32_MAX) - 1; };
+  const auto lower = [](const NarrowLanes& one, const NarrowLanes& other) {
+    return one < other ? one : other;
+  };
+  // The smallest is a bound, unless the channel reaches zero from somewhere else.
+  NarrowLanes below_smallest = lower(below(least), below(greatest));
+  bool reaches_zero = false;
   for (std::size_t i = 0; i < channels.size(); ++i)
-    added[i] = add_if_alike(channels[i], {least[i], greatest[i], below_smallest[i]}, sum[i]);
+    reaches_zero |= least[i] <= 0 && greatest[i] >= 0 && least[i] < greatest[i];
+  for (std::size_t i = 0; reaches_zero && i < count; ++i)
+    below_smallest = lower(below_smallest, below(row(i)));
+  const std::array sum{low[0], low[1], low[2], low[3], high[0], high[1], high[2], high[3]};
+  const auto rank = [](float bound) {
+    return FloatSpread::ordered(std::bit_cast<std::int32_t>(bound));
+  };
+  for (std::size_t i = 0; i < channels.size(); ++i) {
+    const FloatSpread spread{rank(least[i]), rank(greatest[i]), below_smallest[i]};
+    added[i] = !std::isnan(sum[i]) && add_if_alike(channels[i], spread, sum[i]);
+  }
 }
 
 VECTORISED bool add_alike_floats(Aggregate& into, const std::uint8_t* floats, std::size_t count) {
-  OneSpread spread;
+  FloatSpread spread;
   for (std::size_t i = 0; i < count; ++i)
     spread.cover(load<std::int32_t>(floats + i * sizeof(float)));
   const auto value = [=](std::size_t i) -> double {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <tuple>
 
 #include "history/blocks/column.h"
 
@@ -24,8 +25,8 @@ constexpr std::size_t packing_room(std::size_t count) { return 9 * count + 192; 
 // This and `ColumnPacker::put` return the end of what they wrote.
 std::uint8_t* put_line(std::uint8_t* to, std::uint64_t first, std::uint64_t step);
 
-// Holds working memory, so reuse one. A column's bytes depend only on its values, and not on their
-// size or on its neighbours.
+// Holds working memory, so reuse one. A column's bytes depend only on its values, and on whether
+// any of the columns has 8 bytes. If none has, the arithmetic is modulo 2^32.
 class ColumnPacker {
  public:
   static constexpr std::size_t columns_max = 8;
@@ -39,14 +40,22 @@ class ColumnPacker {
   // One of those that were last packed.
   std::uint8_t* put(std::uint8_t* to, std::size_t column) const;
 
-  struct alignas(64) Row : std::array<std::uint64_t, columns_max> {};
+  template <class Word>
+  struct alignas(columns_max * sizeof(Word)) RowOf : std::array<Word, columns_max> {};
+  using Row = RowOf<std::uint64_t>;
+  template <class Word>
+  struct Choice {
+    std::vector<RowOf<Word>> rows;    // Values that did not lie side by side; or residuals.
+    std::vector<RowOf<Word>> widths;  // Of each frame, under each predictor.
+  };
   struct Work {
     Row first, step;   // Of the line through the first two values.
     Row off_line;      // Zero if all lie on it.
     Row least, shift;  // Each value is the least plus its level, shifted.
     Row leaders;
     std::array<Row, 2> leading_levels;
-    std::vector<Row> rows;    // The values, perhaps then residuals, then words to write.
+    std::tuple<Choice<std::uint32_t>, Choice<std::uint64_t>> choices;
+    std::vector<Row> words;   // To write.
     std::vector<Row> widths;  // Of each frame.
     std::size_t count = 0;
     std::array<bool, columns_max> in_pairs{};  // A word has two residuals, and not one.

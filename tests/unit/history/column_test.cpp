@@ -92,7 +92,10 @@ TEST(Column, HasTheSameBytesInAFieldOfAnySize) {
       std::memcpy(&stored[i * field.size], &values[i], field.size);
     }
     const Bytes bytes = packed({stored.data(), field.size, field.size}, values.size());
-    ASSERT_EQ(bytes, packed(values));
+    // Only the changes of values that lie so far apart can wrap round.
+    if (std::ranges::max(values) - std::ranges::min(values) < 1U << 30) {
+      ASSERT_EQ(bytes, packed(values));
+    }
     codec::Reader in(bytes);
     std::vector<std::uint32_t> back(random() % (values.size() + 1));
     const std::size_t first = random() % 2 * random() % (back.size() + 1);
@@ -122,7 +125,10 @@ TEST(Column, OfFourBytesComesBackUnderEveryPredictorAndWidth) {
     packers.at(round % 3).pack(columns, count);
     for (std::size_t i = 0; i < all.size(); ++i) {
       const Bytes bytes = packed(packers.at(round % 3), i, count);
-      ASSERT_EQ(bytes, packed(all[i]));
+      ASSERT_EQ(bytes, packed(columns[i], count));
+      if (std::ranges::max(all[i]) - std::ranges::min(all[i]) < 1U << 30) {
+        ASSERT_EQ(bytes, packed(all[i]));
+      }
       predictors.insert(bytes[0] % 4);
       codec::Reader in(bytes);
       std::vector<std::uint32_t> back(count);
@@ -134,6 +140,13 @@ TEST(Column, OfFourBytesComesBackUnderEveryPredictorAndWidth) {
     }
   }
   EXPECT_EQ(predictors.size(), 4);
+}
+
+TEST(Column, OfFourBytesCrossesZeroInFewBits) {
+  std::vector<std::int32_t> samples;
+  for (int i = 0; i < 128; ++i) samples.push_back(i % 2 == 0 ? 3 : -4);
+  samples.resize(samples.size() + row_slack);
+  EXPECT_LT(packed({reinterpret_cast<const std::uint8_t*>(samples.data()), 4, 4}, 128).size(), 90);
 }
 
 TEST(Column, HasTheDocumentedBytes) {
