@@ -8,7 +8,19 @@ namespace freezeframe::storage {
 namespace {
 
 // 32 MB/s: a week for 20 TB.
-Duration time_for(std::uint64_t bytes) { return 10ms + 30ns * bytes; }
+constexpr Duration time_per_byte = 30ns;
+Duration time_for(std::uint64_t bytes) { return 10ms + time_per_byte * bytes; }
+
+// Passes take an eighth of the time, unless they would then be over a week apart.
+Duration rest_after_pass(std::uint64_t bytes) {
+  const Duration pass = time_per_byte * bytes;
+  return std::min<Duration>(7 * pass, 7 * 24h - pass);
+}
+
+// A disk that spoils what it is given shows that in any few files. So new blocks are checked at
+// 500 kB/s, after a burst of 2 MB, and the others wait for a pass. See journal/cheap-blocks.md.
+constexpr Duration time_per_sampled_byte = 2us;
+constexpr Duration sampling_burst = 4s;
 
 constexpr std::size_t log_step_bytes = 1 << 20;
 
@@ -138,7 +150,7 @@ Uptime Scrubber::on_turn(Now now) {
   const bool pass_goes_first = pass_is_due && new_files_in_a_row_ >= new_files_in_a_row_max;
   if (state_ == State::unplaced) {
     load_place();
-  } else if (!pass_goes_first && check_new_file()) {
+  } else if (!pass_goes_first && check_new_file(now)) {
     new_files_in_a_row_ = std::min(new_files_in_a_row_ + 1, new_files_in_a_row_max);
   } else if (pass_is_due) {
     new_files_in_a_row_ = 0;
@@ -178,7 +190,13 @@ void Scrubber::load_place() {
 }
 
 // The kind that is furthest behind goes first, so that none waits for another to catch up.
-bool Scrubber::check_new_file() {
+bool Scrubber::check_new_file(Now now) {
+  samples_paid_at_ = std::max(samples_paid_at_, now.steady) +
+                     time_per_sampled_byte * std::exchange(unpaid_sample_bytes_, 0);
+  if (samples_paid_at_ > now.steady + sampling_burst) {
+    FilePosition& passed = place_.position(FileKind::records, ScrubOrder::oldest_first);
+    passed = std::max(passed, newest_position(*store_.base, FileKind::records).value_or(passed));
+  }
   const auto checked = [&](FileKind kind) {
     return place_.position(kind, ScrubOrder::oldest_first);
   };
@@ -196,7 +214,9 @@ void Scrubber::go_on_with_pass(Now now) {
   if (place_.pass_kind != FileKind::none)
     return check_file(place_.pass_kind, ScrubOrder::newest_first);
   if (check_next_batches()) return;
-  pass_due_ = now.steady + (std::exchange(pass_is_resumed_, false) ? 0ns : store_.shape.scrub_rest);
+  const Duration rest =
+      std::max(store_.shape.scrub_rest, rest_after_pass(std::exchange(bytes_in_pass_, 0)));
+  pass_due_ = now.steady + (std::exchange(pass_is_resumed_, false) ? 0ns : rest);
   end_pass();
 }
 
@@ -213,6 +233,11 @@ void Scrubber::check_file(FileKind kind, ScrubOrder order) {
       },
       [this, kind, order, adoptions = store_.adoptions](const FileCheck& check) {
         pause_for(check.next ? time_for(check.bytes) : 0ns);
+        if (order == ScrubOrder::newest_first) {
+          bytes_in_pass_ += check.bytes;
+        } else if (kind == FileKind::records && !check.is_damaged) {
+          unpaid_sample_bytes_ += check.bytes;
+        }
         if (!check.next) {
           CHECK(order == ScrubOrder::newest_first, "a base that lists a new file leads to one");
           place_.pass_kind = FileKind(static_cast<int>(kind) + 1);

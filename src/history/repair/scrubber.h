@@ -1,5 +1,6 @@
 // Reads everything back from the disk, slowly, so that damage is mended before a second replica
-// suffers it too. It checks each new file once, and between those it makes passes over all of them.
+// suffers it too. It makes passes over all the files, and between those it checks new ones: all of
+// a quiet group's, and a sample of a busy one's.
 #pragma once
 
 #include "history/repair/scrub_order.h"
@@ -25,7 +26,7 @@ class Scrubber {
   };
 
   void load_place();
-  bool check_new_file();
+  bool check_new_file(Now now);
   void go_on_with_pass(Now now);
   void check_file(FileKind kind, ScrubOrder order);
   bool check_next_batches();
@@ -42,7 +43,11 @@ class Scrubber {
   Uptime pass_due_ = long_ago;
   // An earlier run began this pass. The disk may have been harmed since, so no rest follows it.
   bool pass_is_resumed_ = false;
+  std::uint64_t bytes_in_pass_ = 0;
   int new_files_in_a_row_ = 0;
+  // The new blocks that it has checked have used up their share of the time until then.
+  Uptime samples_paid_at_ = long_ago;
+  std::uint64_t unpaid_sample_bytes_ = 0;
 
   // After the files, a pass goes through the log by stream.
   StreamId stream_{};

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <array>
-#include <vector>
+#include <memory>
 
 #include "runtime/descriptor.h"
 
@@ -26,12 +26,13 @@ bool read_uncached(int file, std::uint64_t offset, std::span<std::uint8_t> into)
       ::open(fmt::format("/proc/self/fd/{}", file).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
   if (!direct) return false;
   const std::size_t skipped = offset % block_size;
-  std::vector<Block> blocks((skipped + into.size()) / block_size + 1);
-  const ssize_t got = ::pread(direct.get(), blocks.data(), blocks.size() * block_size,
-                              static_cast<off_t>(offset - skipped));
+  const std::size_t count = (skipped + into.size()) / block_size + 1;
+  const auto blocks = std::make_unique_for_overwrite<Block[]>(count);  // NOLINT(*-avoid-c-arrays)
+  const ssize_t got =
+      ::pread(direct.get(), blocks.get(), count * block_size, static_cast<off_t>(offset - skipped));
   // A read may also fall short at a bad sector, which only a further read would report.
   if (got < 0 || static_cast<std::size_t>(got) < skipped + into.size()) return false;
-  std::copy_n(reinterpret_cast<const std::uint8_t*>(blocks.data()) + skipped, into.size(),
+  std::copy_n(reinterpret_cast<const std::uint8_t*>(blocks.get()) + skipped, into.size(),
               into.data());
   return true;
 }

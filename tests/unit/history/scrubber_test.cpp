@@ -111,6 +111,40 @@ TEST_F(Scrubbing, NewFilesDoNotWaitForTheNextPass) {
   EXPECT_EQ(reads_of(old.front()), reads_of_oldest);
 }
 
+TEST(ScrubbingABusyGroup, SamplesNewBlocksAndLeavesTheRestToAPass) {
+  HistoryShape shape;
+  shape.log_bytes = 2 * (shape.block_bytes = 1 << 20);
+  shape.scrub_rest = 1min;
+  Rig rig({}, shape);
+  Traffic traffic(1, DatasetKind::live);
+  rig.configure(traffic.config);
+  rig.run(5s);
+  const Layout layout{field_of(ChannelType::blob, 1 << 20)};
+  const Bytes values(size_of(layout), 7);
+  for (std::uint64_t number = 1; number <= 30; ++number) {
+    const Instant stamp = Traffic::start + number * 200ms;
+    BatchContent content;
+    Bytes own = values;
+    store(own.data(), number);
+    content.saved.push_back({{SensorId{1}, 1, number}, {stamp}, {}, 0, &layout, own});
+    ASSERT_TRUE(rig->append(encode_batch(StreamId{1}, number, stamp, content)));
+    rig.run();
+    rig->deliver(StreamId{1}, number);
+    rig->settle(stamp);
+    rig.run(200ms);
+  }
+  const auto count_blocks = [&](bool read) {
+    return std::ranges::count_if(rig.disk.files(), [&](const auto& file) {
+      return file.first.starts_with("group/history/") &&
+             (rig.disk.reads_from_disk(file.first) > 0) == read;
+    });
+  };
+  EXPECT_GE(count_blocks(true), 2);
+  EXPECT_GT(count_blocks(false), 2 * count_blocks(true));
+  for (int step = 0; step < 900; ++step) rig.run(100ms);
+  EXPECT_EQ(count_blocks(false), 0);
+}
+
 TEST_F(Scrubbing, APassGoesOnAcrossRestartsFromNewToOld) {
   fill(400);
   run_in_steps(20s);
