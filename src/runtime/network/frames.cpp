@@ -1,5 +1,8 @@
 #include "runtime/network/frames.h"
 
+#include <cstdlib>
+
+#include "base/check.h"
 #include "runtime/monitoring/log.h"
 
 namespace freezeframe::runtime {
@@ -27,6 +30,28 @@ constexpr std::size_t memory_per_byte_max = 4;
 
 }  // namespace
 
+// It is not cleared first, and can give its end back with no copy.
+// NOLINTBEGIN(*-no-malloc,*-owning-memory)
+class FrameReader::Memory {
+ public:
+  explicit Memory(std::size_t size) { resize(size); }
+  Memory(const Memory&) = delete;
+  Memory& operator=(const Memory&) = delete;
+  ~Memory() { std::free(bytes_); }
+
+  std::uint8_t* get() const { return bytes_; }
+
+  // The bytes may move.
+  void resize(std::size_t size) {
+    bytes_ = static_cast<std::uint8_t*>(std::realloc(bytes_, size));
+    CHECK(bytes_ != nullptr, "there is no memory for a frame");
+  }
+
+ private:
+  std::uint8_t* bytes_ = nullptr;
+};
+// NOLINTEND(*-no-malloc,*-owning-memory)
+
 void FrameReader::allow_messages() { payload_size_max_ = message_size_max; }
 
 // As much as can be told from `start`: only the header's size, until that is complete.
@@ -47,13 +72,12 @@ std::span<std::uint8_t> FrameReader::room(std::span<std::uint8_t> common) {
   if (capacity_ == 0 && recent_size_ >= long_frame_size)
     grow_to(std::min(recent_size_ + recent_size_ / 2, guessed_size_max));
   if (capacity_ < long_frame_size || size_ == capacity_) return common;
-  return {partial_.get() + size_, capacity_ - size_};
+  return {partial_->get() + size_, capacity_ - size_};
 }
 
 void FrameReader::grow_to(std::size_t capacity) {
-  // NOLINTNEXTLINE(*-avoid-c-arrays)
-  auto larger = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
-  std::copy_n(partial_.get(), size_, larger.get());
+  auto larger = std::make_shared<Memory>(capacity);
+  if (size_ > 0) std::copy_n(partial_->get(), size_, larger->get());
   partial_ = std::move(larger);
   capacity_ = capacity;
 }
@@ -69,7 +93,7 @@ void FrameReader::add_piece(ByteSpan piece, std::size_t frame_size) {
     grow_to(
         std::min(frame_size + margin_size, memory_per_byte_max * std::max(needed, recent_size_)));
   }
-  std::uint8_t* const end = partial_.get() + size_;
+  std::uint8_t* const end = partial_->get() + size_;
   if (piece.data() != end) std::ranges::copy(piece, end);
   size_ = needed;
 }
@@ -77,14 +101,17 @@ void FrameReader::add_piece(ByteSpan piece, std::size_t frame_size) {
 Result<> FrameReader::gather(ByteSpan& bytes, const Handler& handler) {
   while (true) {
     const std::size_t size =
-        size_ == 0 ? frame_header_size : TRY(frame_size({partial_.get(), size_}));
+        size_ == 0 ? frame_header_size : TRY(frame_size({partial_->get(), size_}));
     if (size_ == size) break;
     if (bytes.empty()) return {};
     const ByteSpan piece = bytes.first(std::min(size - size_, bytes.size()));
     add_piece(piece, size);
     bytes = bytes.subspan(piece.size());
   }
-  const SharedBytes frame(partial_, {partial_.get(), size_});
+  // A batch may keep it for seconds. But the rest of `bytes` may lie in its end.
+  if (bytes.empty() && capacity_ >= long_frame_size && size_ >= capacity_ / memory_per_byte_max)
+    partial_->resize(capacity_ = size_);
+  const SharedBytes frame(partial_, {partial_->get(), size_});
   if (size_ >= capacity_ / memory_per_byte_max) gathered_ = frame;
   partial_.reset();
   size_ = capacity_ = 0;

@@ -51,6 +51,8 @@ class FrameReader {
   std::size_t memory() const { return capacity_; }
 
  private:
+  class Memory;
+
   Result<std::size_t> frame_size(ByteSpan start) const;
   Result<> gather(ByteSpan& bytes, const Handler& handler);
   void grow_to(std::size_t capacity);
@@ -58,7 +60,7 @@ class FrameReader {
   Result<> hand_over(ByteSpan frame, const Handler& handler);
 
   std::size_t payload_size_max_ = greeting_size_max;
-  std::shared_ptr<std::uint8_t[]> partial_;  // NOLINT(*-avoid-c-arrays): it is not cleared first.
+  std::shared_ptr<Memory> partial_;
   std::size_t size_ = 0;
   std::size_t capacity_ = 0;
   SharedBytes gathered_;
