@@ -48,6 +48,7 @@ std::vector<Traffic> all_traffic() {
       {"smooth", {{.count = 400, .smooth = true}}},
       {"rounded stamps", {{.count = 330, .rate = 1200}}},
       {"jittered stamps", {{.count = 400, .in_step = false, .jitter = 200us}}},
+      {"overtaken", {{.count = 100, .rate = 4000, .channels = 8, .overtaking = 300us}}},
       {"reordered", {{.count = 400, .overtaking = 30ms}}},
       {"sampled values", {{.count = 80, .rate = 4800, .channels = 8, .type = ChannelType::int32}}},
       {"slow sensors", {{.count = 8000, .rate = 50, .in_step = false}}}};
@@ -108,6 +109,7 @@ class Sensor {
 
 struct LogOfTraffic {
   std::vector<BatchRef> batches;
+  std::vector<std::shared_ptr<const Batch>> kept;  // As on a busy replica.
   DigestSum digest;
 };
 
@@ -137,6 +139,7 @@ LogOfTraffic write_log(Disk& disk, const Traffic& traffic, Duration period) {
     log.batches.push_back({.stamps = {batch.least, batch.greatest},
                            .checksum = batch.checksum,
                            .place = {segment, number, std::exchange(offset, offset + size), size},
+                           .kept = log.kept.emplace_back(std::make_shared<Batch>(batch)),
                            .checked = true});
   }
   return log;

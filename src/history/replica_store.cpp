@@ -19,6 +19,9 @@ constexpr std::size_t digests_max = 256;
 // Each picture looks at all the batches past the edge. So after this many, a step pays for itself.
 constexpr std::size_t pictures_per_step = 8;
 
+// A group whose log lasts longer is too quiet for reading it back to matter.
+constexpr Duration kept_for = 10s;
+
 std::size_t weight_of(const std::vector<BatchRef>& batches) {
   std::size_t weight = 0;
   for (const BatchRef& batch : batches) weight += batch.weight();
@@ -322,6 +325,9 @@ bool ReplicaStore::advance(bool awaited) {
   const bool more_for_edge =
       (moves_edge || pictures_past_edge_ >= pictures_per_step) && advance_edge();
   if (more_for_tails || more_for_edge) return true;
+  const bool will_rewrite = edge_hashes == false;
+  index.keep_for_rewriting(will_rewrite ? shape.log_bytes * 5 / 4 * scale() : 0,
+                           std::max(settled, beginning_of_time + kept_for) - kept_for);
   index.evict(edge->at, shape.recent_bytes * scale(), shape.pending_bytes * scale());
   return false;
 }

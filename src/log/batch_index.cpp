@@ -209,10 +209,42 @@ void BatchIndex::evict(Instant edge, std::size_t final_bytes, std::size_t bytes_
     if (BatchRef* batch = find(oldest.stream, oldest.number)) {
       if (batch->number > find_or_add(batch->stream).held.count) return;
       if (batch->stamps.greatest > edge && recent_bytes_ <= bytes_max) return;
-      batch->recent.reset();
+      keep(*batch);
     }
     recent_bytes_ -= oldest.bytes;
   }
+}
+
+// Those beneath the base go as others come, so that no turn frees a whole block's, and each new
+// batch finds the memory of an old one.
+void BatchIndex::keep(BatchRef& batch) {
+  const std::shared_ptr<const BatchView> view = std::move(batch.recent);
+  const auto is_needless = [this](const Recent& each) {
+    return find(each.stream, each.number) == nullptr;
+  };
+  for (std::size_t freed = 0;
+       freed < batch.weight() && !kept_.empty() && is_needless(kept_.front().batch);) {
+    freed += kept_.front().batch.bytes;
+    drop_oldest_kept();
+  }
+  // If rewriting is behind, the oldest are those that it wants next.
+  if (!view || kept_bytes_ + batch.weight() > kept_bytes_max_) return;
+  // The view's many small allocations would break up the heap.
+  auto bytes = std::make_shared<const Batch>(view->batch());
+  batch.kept = bytes;
+  kept_.push_back({{batch.stream, batch.number, batch.weight()}, batch.reach, std::move(bytes)});
+  kept_bytes_ += batch.weight();
+}
+
+void BatchIndex::drop_oldest_kept() {
+  kept_bytes_ -= kept_.front().batch.bytes;
+  kept_.pop_front();
+}
+
+void BatchIndex::keep_for_rewriting(std::size_t bytes_max, Instant since) {
+  kept_bytes_max_ = bytes_max;
+  while (!kept_.empty() && (kept_bytes_ > bytes_max || kept_.front().reach <= since))
+    drop_oldest_kept();
 }
 
 std::vector<BatchRef> BatchIndex::overlapping(Instant after, Instant through) const {

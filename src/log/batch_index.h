@@ -26,6 +26,7 @@ struct BatchRef {
   std::uint32_t saved = 0;
   EntryPlace place;
   std::shared_ptr<const BatchView> recent;  // Kept at least until it is synced.
+  std::weak_ptr<const Batch> kept;          // After that, perhaps, until it is rewritten.
   bool checked = false;                     // Its streaks were, as it came in this run.
 
   // Its size; but even an empty batch costs memory here, and time at a start.
@@ -94,6 +95,10 @@ class BatchIndex {
   // those that a checkpoint at `edge` has passed; and any while more than `bytes_max` are.
   void evict(Instant edge, std::size_t final_bytes, std::size_t bytes_max);
 
+  // Up to so many bytes of what `evict` lets go stay in memory all the same, for the jobs that will
+  // rewrite them. They go once they are beneath the base, or if they reach no further than `since`.
+  void keep_for_rewriting(std::size_t bytes_max, Instant since);
+
   // Those with a saved record in (after, through].
   std::vector<BatchRef> overlapping(Instant after, Instant through) const;
   // Those that have a rejected record, and reach no further than this.
@@ -131,6 +136,14 @@ class BatchIndex {
     std::size_t bytes = 0;
   };
 
+  struct Kept {
+    Recent batch;
+    Instant reach;
+    std::shared_ptr<const Batch> bytes;
+  };
+
+  void keep(BatchRef& batch);
+  void drop_oldest_kept();
   StreamState& find_or_add(StreamId stream);
   BatchRef& push(const BatchEntry& entry, const EntryPlace& place);
   BatchRef* find(StreamId stream, std::uint64_t number);
@@ -144,6 +157,9 @@ class BatchIndex {
   std::deque<Unsynced> unsynced_;
   std::deque<Recent> recent_;
   std::size_t recent_bytes_ = 0;
+  std::deque<Kept> kept_;
+  std::size_t kept_bytes_ = 0;
+  std::size_t kept_bytes_max_ = 0;
 };
 
 }  // namespace freezeframe::storage

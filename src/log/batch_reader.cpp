@@ -26,6 +26,7 @@ Result<Batch> BatchReader::load(const BatchRef& ref) const {
 Result<std::shared_ptr<const BatchView>> BatchReader::view(const BatchRef& ref) {
   TRY(spend_on(ref));
   if (ref.recent) return ref.recent;
+  if (const auto kept = ref.kept.lock()) return BatchView::of(*kept, true);
   const Batch batch = TRY(load(ref));
   return BatchView::of(batch, ref.checked && ref.checksum == batch.checksum);
 }

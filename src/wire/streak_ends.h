@@ -28,7 +28,14 @@ class StreakEnds {
   std::uint64_t first_seq(std::size_t i) const { return first_seq_[i]; }
   Instant first_stamp(std::size_t i) const { return Instant{Duration(first_stamp_[i])}; }
 
+  // Whatever `through` is.
+  const Sheet::Heads& heads() const { return heads_; }
+  [[gnu::always_inline]] Streak streak(std::size_t i) const {
+    return sheet_.streak_from(start_[i], [&](head::Column column) { return heads_[column][i]; });
+  }
+
   // These mean nothing for a streak that begins past `through`.
+  std::uint64_t count(std::size_t i) const { return last_[i] + 1; }
   Instant last_stamp(std::size_t i) const { return Instant{Duration(last_stamp_[i])}; }
   const std::uint8_t* last_values(std::size_t i) const {
     return sheet_.values_ + (start_[i] + last_[i]) * sheet_.values_size_;

@@ -35,7 +35,9 @@ Instant roundest_in(Instant least, Instant greatest) {
 }
 
 BlockWriter::BlockWriter(const HistoryShape& shape, Checkpoint& checkpoint)
-    : shape_(shape), checkpoint_(checkpoint), slicer_(checkpoint.latest.rows()) {
+    : shape_(shape),
+      checkpoint_(checkpoint),
+      slicer_(checkpoint.latest.rows(), shape.block_bytes * 5 / 4) {
   CHECK(checkpoint.digest, "a block starts from a digest");
   file_.contents.version = raw(shape.format);
   file_.contents.from = checkpoint.at;
@@ -119,7 +121,8 @@ std::uint32_t BlockWriter::index_of(const Layout& layout) {
 
 Result<> BlockWriter::add_rejected(const std::vector<BatchRef>& batches, BatchReader& reader) {
   for (const BatchRef& batch : batches) {
-    const BatchContent& content = *TRY(reader.read(batch));
+    const auto view = TRY(reader.view(batch));
+    const BatchContent& content = view->rest();
     rejected_.append(content.rejected, 0, content.rejected.size());
     reasons_.insert(reasons_.end(), content.reasons.begin(), content.reasons.end());
     rejected_span_.cover(batch.rejected);
@@ -141,13 +144,17 @@ Result<> BlockWriter::put_runs(const Folder& folder) {
   const auto end_slices_before = [&](std::size_t slice) {
     band.bounds.resize(band.members.size() * slices + slice + 1, band.runs.size());
   };
-  const auto put_run = [&](const RunColumns& run, std::size_t slice) {
+  const auto put_run = [&](const RunColumns& run, std::size_t slice, ValueRope::Lookahead& next) {
+    next.fetch_part();
     if (std::exchange(layout, run.layout) != run.layout) layout_index = index_of(*layout);
     end_slices_before(slice);
     digests[slice] += digest_of(run);
+    next.fetch_part();
     const std::size_t start = band.runs.size();
     codec_.put(band.runs, run, layout_index, trial_, shape_.format);
+    next.fetch_part();
     tally.add(run, slice, band.runs.size() - start, shape_.slice_records);
+    next.fetch_part();
   };
   const auto end_sensor = [&](SensorId sensor) {
     end_slices_before(slices);

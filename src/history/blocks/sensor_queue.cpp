@@ -2,13 +2,17 @@
 
 #include <algorithm>
 #include <numeric>
+#include <queue>
 
 namespace freezeframe::storage {
 
 namespace {
 
-// Past this many pieces, they must have as many records each, or the times are listed.
+// Past a few pieces, they must have so many records each, or the times are listed.
 constexpr std::size_t few_pieces = 8;
+constexpr std::size_t records_per_piece_min = 4;
+
+constexpr std::size_t stretches_min = 16;
 
 std::uint64_t ticks_of(Instant instant) { return instant.time_since_epoch().count(); }
 
@@ -16,30 +20,49 @@ std::uint64_t ticks_of(Instant instant) { return instant.time_since_epoch().coun
 // dealing the items into as many buckets leaves little to compare.
 template <class Item, class IsBefore>
 std::vector<Item> sorted_by_stamp(const std::vector<Item>& items, IsBefore is_before) {
-  const auto [least, greatest] = std::ranges::minmax(items, {}, &Item::stamp);
-  const auto distance = [from = ticks_of(least.stamp)](const Item& item) {
-    return static_cast<double>(ticks_of(item.stamp) - from);
+  constexpr std::size_t inserted_max = 16;
+  Instant least = Instant::max();
+  Instant greatest = Instant::min();
+  for (const Item& item : items) {
+    least = std::min(least, item.stamp);
+    greatest = std::max(greatest, item.stamp);
+  }
+  const auto distance = [from = ticks_of(least)](Instant stamp) {
+    return static_cast<std::int64_t>((ticks_of(stamp) - from) / 2);
   };
-  const double scale = static_cast<double>(items.size()) / (distance(greatest) + 1);
+  const double scale =
+      static_cast<double>(items.size()) / (static_cast<double>(distance(greatest)) + 1);
   const auto bucket_of = [&](const Item& item) {
-    return static_cast<std::uint32_t>(distance(item) * scale);
+    return static_cast<std::uint32_t>(static_cast<double>(distance(item.stamp)) * scale);
   };
   std::vector<std::uint32_t> ends(items.size() + 1);
-  for (const Item& item : items) ++ends[bucket_of(item)];
+  std::uint32_t fullest = 0;
+  for (const Item& item : items) fullest = std::max(fullest, ++ends[bucket_of(item)]);
   std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), 0U);
   std::vector<Item> sorted(items.size());
   for (const Item& item : items) sorted[ends[bucket_of(item)]++] = item;
   const auto by_stamp = [&](const Item& one, const Item& other) {
     return one.stamp != other.stamp ? one.stamp < other.stamp : is_before(one, other);
   };
-  for (std::uint32_t first = 0; const std::uint32_t end : ends) {
-    if (end - first > 1) std::sort(sorted.begin() + first, sorted.begin() + end, by_stamp);
-    first = end;
+  for (std::uint32_t first = 0, i = 0; fullest > inserted_max && i < ends.size(); ++i) {
+    if (ends[i] - first > inserted_max)
+      std::sort(sorted.begin() + first, sorted.begin() + ends[i], by_stamp);
+    first = ends[i];
+  }
+  for (std::size_t i = 1; i < sorted.size(); ++i) {
+    for (std::size_t at = i; at > 0 && by_stamp(sorted[at], sorted[at - 1]); --at)
+      std::swap(sorted[at], sorted[at - 1]);
   }
   return sorted;
 }
 
 }  // namespace
+
+SensorQueue::Piece SensorQueue::Piece::part(std::uint64_t first, std::uint64_t end) const {
+  const auto from = [=](const Ramp& ramp) { return Ramp{ramp[first], ramp.step}; };
+  return {from(stamps), from(leads), from(seqs),   constants,
+          end - first,  values_size, before(first)};
+}
 
 // Takes in the next piece if that goes straight on. A single record lies on any line.
 bool SensorQueue::Piece::extend(const Piece& next) {
@@ -60,37 +83,31 @@ void SensorQueue::count_last_piece() {
 }
 
 void SensorQueue::foresee_sequel() {
-  sequel_.constants.layout = no_layout;
+  sequel_.flags_and_layout = Course::pair(0, Course::no_sequel);
+  is_listed_ &= !pieces_.empty();
   if (pieces_.empty()) return;
   const auto& [stamps, leads, seqs, constants, count, values_size, start] = pieces_.back();
-  if (!listed_.empty()) {
-    sequel_ = {.stamps = {ticks_of(listed_.back().stamp)}, .constants = constants};
+  last_constants_ = constants;
+  if (is_listed_) {
+    sequel_.stamp = ticks_of(listed_.back().stamp);
     return;
   }
   // Only where stamps rise, so that whatever goes on from it is in order.
   if (count == 1 || stamps.step == 0 || stamps.step > Line::step_max) return;
-  sequel_ = {{stamps[count], stamps.step},
-             {stamps[count] + leads[count], stamps.step + leads.step},
-             {seqs[count], seqs.step},
-             constants};
+  sequel_ = {
+      stamps[count], leads[count], seqs[count], Course::pair(constants.session, constants.logical),
+      stamps.step,   leads.step,   seqs.step,   Course::pair(constants.flags, constants.layout)};
 }
 
-bool SensorQueue::suits_pieces(const Streak& streak, const Piece& piece) const {
-  if (!listed_.empty() || streak.stamps.wobble != nullptr || streak.times.wobble != nullptr ||
-      streak.seqs.wobble != nullptr) {
-    return false;
-  }
-  if (pieces_.empty()) return true;
-  const Piece& last = pieces_.back();
-  return piece.rank(0) >= last.rank(last.count - 1) &&
-         pieces_.size() <= std::max<std::size_t>(few_pieces, added_.records / few_pieces);
+bool SensorQueue::suits_pieces(const Streak& streak) const {
+  return !is_listed_ && streak.stamps.wobble == nullptr && streak.times.wobble == nullptr &&
+         streak.seqs.wobble == nullptr &&
+         pieces_.size() <= few_pieces + added_.records / records_per_piece_min;
 }
 
 void SensorQueue::add(const Streak& streak, std::uint32_t layout, double growth) {
+  if (extend_list(streak, layout)) return;
   count_last_piece();
-  const std::size_t size = streak.count * streak.values_size;
-  make_room(added_.bytes + size, growth);
-  copy_values(values_.get() + added_.bytes, streak.values, size);
   const Line& stamps = streak.stamps;
   const Piece piece{{stamps.first, stamps.step},
                     {streak.times.first - stamps.first, streak.times.step - stamps.step},
@@ -99,26 +116,32 @@ void SensorQueue::add(const Streak& streak, std::uint32_t layout, double growth)
                     streak.count,
                     streak.values_size,
                     added_};
-  if (!suits_pieces(streak, piece)) {
-    add_listed(streak, piece);
-  } else if (pieces_.empty() || !pieces_.back().extend(piece)) {
-    pieces_.push_back(piece);
-  }
+  suits_pieces(streak) ? add_piece(piece) : add_listed(streak, piece, growth);
   added_ = piece.before(piece.count);
+  if (!values_.has_room()) {
+    values_.reserve(
+        std::max(stretches_min,
+                 static_cast<std::size_t>(static_cast<double>(values_.stretches()) * growth)));
+  }
+  const std::uint8_t* const past = streak.values + streak.count * streak.values_size;
+  if (!values_.lengthen(past, added_.bytes)) values_.append(past, added_.bytes);
   foresee_sequel();
 }
 
-void SensorQueue::add(const Record& record, std::uint32_t layout) {
-  add(Streak::of(record), layout);
+void SensorQueue::add_piece(const Piece& piece) {
+  if (!pieces_.empty()) {
+    Piece& last = pieces_.back();
+    const bool follows = piece.rank(0) >= last.rank(last.count - 1);
+    if (follows && last.extend(piece)) return;
+    sorted_ &= follows;
+  }
+  pieces_.push_back(piece);
 }
 
-void SensorQueue::add_listed(const Streak& streak, const Piece& piece) {
-  if (const std::size_t needed = added_.records + streak.count; needed > listed_.capacity()) {
-    // As many as the values have room for.
-    const std::size_t fit = streak.values_size == 0 ? 2 * needed : room_ / streak.values_size;
-    listed_.reserve(std::clamp(fit, needed + needed / 4, 16 * needed));
-  }
-  if (listed_.empty()) {
+void SensorQueue::add_listed(const Streak& streak, const Piece& piece, double growth) {
+  if (const std::size_t needed = added_.records + streak.count; needed > listed_.capacity())
+    listed_.reserve(static_cast<std::size_t>(static_cast<double>(needed) * growth));
+  if (!std::exchange(is_listed_, true)) {
     for (const Piece& each : pieces_) {
       for (std::uint64_t row = 0; row < each.count; ++row) listed_.push_back(each.times(row));
     }
@@ -132,18 +155,59 @@ void SensorQueue::add_listed(const Streak& streak, const Piece& piece) {
   last.count += piece.count;
 }
 
-void SensorQueue::make_room(std::size_t size, double growth) {
-  if (values_ && size <= room_) return;
-  room_ = static_cast<std::size_t>(static_cast<double>(size) * growth);
-  // NOLINTNEXTLINE(*-avoid-c-arrays)
-  auto larger = std::make_unique_for_overwrite<std::uint8_t[]>(room_ + chunk_bytes);
-  std::ranges::copy(values(), larger.get());
-  values_ = std::move(larger);
+std::uint8_t* SensorQueue::move_values_to(std::uint8_t* to) {
+  values_.copy(0, added_.bytes, to);
+  values_.shorten_to(0);
+  values_.append(to + added_.bytes, added_.bytes);
+  return to + added_.bytes;
 }
 
 void SensorQueue::sort() {
   count_last_piece();
   if (std::exchange(sorted_, true)) return;
+  is_listed_ ? sort_listed() : sort_pieces();
+  foresee_sequel();
+}
+
+// Each piece is in order, so they are merged. Those that a straggler had parted are joined again.
+void SensorQueue::sort_pieces() {
+  const std::vector<Piece> pieces = std::exchange(pieces_, {});
+  const ValueRope values = std::exchange(values_, {});
+  values_.reserve(values.stretches() + pieces.size());
+  struct Rest {
+    Instant stamp;
+    std::uint32_t piece = 0;
+    std::uint32_t row = 0;
+  };
+  const auto rest_at = [&](std::uint32_t piece, std::uint32_t row) {
+    return Rest{pieces[piece].stamp(row), piece, row};
+  };
+  const auto is_after = [&](const Rest& one, const Rest& other) {
+    if (one.stamp != other.stamp) return one.stamp > other.stamp;
+    return std::pair(pieces[one.piece].rank(one.row), one.piece) >
+           std::pair(pieces[other.piece].rank(other.row), other.piece);
+  };
+  std::vector<Rest> all(pieces.size());
+  for (std::uint32_t piece = 0; piece < pieces.size(); ++piece) all[piece] = rest_at(piece, 0);
+  std::priority_queue rests(is_after, std::move(all));
+  for (Amount done; !rests.empty();) {
+    const Rest rest = rests.top();
+    rests.pop();
+    const Piece& from = pieces[rest.piece];
+    std::uint32_t end = from.count;
+    if (!rests.empty() && is_after(rest_at(rest.piece, end - 1), rests.top())) {
+      for (end = rest.row + 1; !is_after(rest_at(rest.piece, end), rests.top());) ++end;
+      rests.push(rest_at(rest.piece, end));
+    }
+    Piece part = from.part(rest.row, end);
+    values_.append(values, part.start.bytes, from.before(end).bytes);
+    part.start = done;
+    add_piece(part);
+    done = part.before(part.count);
+  }
+}
+
+void SensorQueue::sort_listed() {
   struct Single {
     Instant stamp;
     std::uint32_t record = 0;
@@ -151,31 +215,37 @@ void SensorQueue::sort() {
   };
   const std::vector<Piece> pieces = std::exchange(pieces_, {});
   const std::vector<Times> listed = listed_;
-  const Bytes unsorted(values().begin(), values().end());
   std::vector<Single> singles(listed.size());
+  std::vector<const std::uint8_t*> pasts(listed.size());  // Of each record's values.
+  ValueRope::Cursor values(values_);
   for (std::uint32_t record = 0, piece = 0; record < listed.size(); ++record) {
     if (record == pieces[piece].end()) ++piece;
     singles[record] = {listed[record].stamp, record, piece};
+    const Piece& from = pieces[piece];
+    if (from.values_size > 0)
+      pasts[record] = values.past(from.before(record - from.start.records + 1).bytes);
   }
   const auto rank = [&](const Single& each) {
     return std::pair(listed[each.record].rank(pieces[each.piece].constants), each.record);
   };
   singles = sorted_by_stamp(
       singles, [&](const Single& one, const Single& other) { return rank(one) < rank(other); });
+  values_.shorten_to(0);
+  values_.reserve(singles.size());
   Amount done;
+  const Piece* last = nullptr;
   for (const Single& single : singles) {
     const Piece& from = pieces[single.piece];
-    if (pieces_.empty() || pieces_.back().constants != from.constants)
+    if (std::exchange(last, &from) != &from &&
+        (pieces_.empty() || pieces_.back().constants != from.constants)) {
       pieces_.push_back(
           {.constants = from.constants, .values_size = from.values_size, .start = done});
+    }
     ++pieces_.back().count;
     listed_[done.records] = listed[single.record];
-    copy_values(values_.get() + done.bytes,
-                unsorted.data() + from.before(single.record - from.start.records).bytes,
-                from.values_size);
     done = done + Amount{1, from.values_size};
+    if (from.values_size > 0) values_.append(pasts[single.record], done.bytes);
   }
-  foresee_sequel();
 }
 
 // The last piece, if the record is the next to be added.
@@ -205,7 +275,7 @@ SensorQueue::Mark SensorQueue::mark_at(std::uint64_t record) const {
 SensorQueue::Mark SensorQueue::mark_after(Instant instant, std::uint64_t least,
                                           std::uint64_t greatest) const {
   if (pieces_.empty()) return {};
-  if (!listed_.empty()) {
+  if (is_listed_) {
     const Times* const all = listed_.data();
     const auto ticks = [&](std::uint64_t record) {
       return static_cast<double>((all[record].stamp - all[least].stamp).count());
@@ -242,18 +312,27 @@ SensorQueue::Mark SensorQueue::mark_after(Instant instant, std::uint64_t least,
 
 void SensorQueue::drop_from(const Mark& mark) {
   added_ = mark.before;
-  if (!listed_.empty()) listed_.resize(added_.records);
+  values_.shorten_to(added_.bytes);
+  if (is_listed_) listed_.resize(added_.records);
   while (!pieces_.empty() && pieces_.back().start.records >= added_.records) pieces_.pop_back();
   count_last_piece();
   foresee_sequel();
 }
 
-void SensorQueue::prefetch(std::uint64_t first, std::uint64_t end) const {
-  if (first >= end) return;
-  const Piece& piece = *piece_of(first);
-  prefetch_bytes(values_.get() + piece.before(first - piece.start.records).bytes,
-                 (end - first) * piece.values_size);
-  if (!listed_.empty()) prefetch_bytes(&listed_[first], (end - first) * sizeof(Times));
+std::uint64_t SensorQueue::bytes_before(std::uint64_t record) const {
+  const Piece& piece = *piece_of(record);
+  return piece.before(record - piece.start.records).bytes;
+}
+
+ValueRope::Lookahead SensorQueue::look_ahead(std::uint64_t first, std::uint64_t end) const {
+  if (first >= end) return {};
+  if (is_listed_) prefetch_bytes(&listed_[first], (end - first) * sizeof(Times));
+  return values_.look_ahead(bytes_before(first), bytes_before(end));
+}
+
+void SensorQueue::prefetch_lists() const {
+  values_.prefetch_stretches();
+  prefetch_bytes(pieces_.data(), std::span(pieces_).size_bytes());
 }
 
 Record SensorQueue::record_at(std::uint64_t record, std::span<const Layout> layouts) const {
@@ -265,7 +344,7 @@ Record SensorQueue::record_at(std::uint64_t record, std::span<const Layout> layo
           SensorTime{Duration(ticks_of(stamp) + lead)},
           piece.constants.flags,
           &layouts[piece.constants.layout],
-          values().subspan(piece.before(row).bytes, piece.values_size)};
+          values_.bytes(piece.before(row).bytes, piece.values_size)};
 }
 
 void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<const Layout> layouts,
@@ -280,7 +359,11 @@ void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<cons
   run.count = end - first;
   run.carried = false;
   const std::uint64_t skipped = first - head->start.records;
-  run.rows = values_.get() + head->before(skipped).bytes;
+  const std::uint64_t first_byte = head->before(skipped).bytes;
+  const std::size_t size = run.count * head->values_size;
+  if (run.values.size() < size + ValueRope::slack) run.values.resize(size + ValueRope::slack);
+  values_.copy(first_byte, first_byte + size, run.values.data());
+  run.rows = run.values.data();
 
   const auto fill = [&](Column& column, auto ramp_of) {
     const Ramp ramp = ramp_of(*head);
@@ -304,7 +387,7 @@ void SensorQueue::get_run(std::uint64_t first, std::uint64_t end, std::span<cons
   fill(run.logicals, [](const Piece& piece) { return Ramp{piece.constants.logical}; });
   fill(run.sessions, [](const Piece& piece) { return Ramp{piece.constants.session}; });
   fill(run.flags, [](const Piece& piece) { return Ramp{piece.constants.flags}; });
-  if (listed_.empty()) {
+  if (!is_listed_) {
     fill(run.stamps, [](const Piece& piece) { return piece.stamps; });
     fill(run.leads, [](const Piece& piece) { return piece.leads; });
     return fill(run.seqs, [](const Piece& piece) { return piece.seqs; });

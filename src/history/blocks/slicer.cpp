@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/give_way.h"
 #include "base/vectorised.h"
+#include "wire/streak_ends.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -35,39 +36,123 @@ Instant guess_in(TimeSpan span, Amount low, Amount high, Amount limit) {
          std::clamp(std::chrono::duration_cast<Duration>(length * short_by), 1ns, length);
 }
 
-// Gives the number of the streak's queue, at which the caller has made a guess.
-using AddSlowly = std::function<std::size_t(const Streak&, std::size_t guess)>;
+// Gives the number of a sensor's queue, which it may have to add.
+using FindQueue = std::function<std::size_t(SensorId)>;
+
+using Courses = std::array<Course, Sheet::heads_at_once>;
+
+void find_courses(const Sheet::Heads& heads, std::size_t count, std::uint64_t layout,
+                  Course* __restrict courses) {
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::uint64_t kind =
+        (heads[head::wobbles][i] & UINT32_MAX) == 0 ? layout : Course::wobbly;
+    courses[i] = {
+        heads[head::stamp][i],      heads[head::lead][i],
+        heads[head::seq][i],        Course::pair(heads[head::session][i], heads[head::logical][i]),
+        heads[head::stamp_step][i], heads[head::lead_step][i],
+        heads[head::seq_step][i],   Course::pair(heads[head::flags][i], kind)};
+  }
+}
+
+// Guesses each streak's queue. Sheets are in order of sensor, as the queues mostly are, and ids
+// mostly have no gaps.
+class QueueFinder {
+ public:
+  explicit QueueFinder(std::span<SensorQueue> queues, std::size_t last = SIZE_MAX,
+                       SensorId sensor = {})
+      : queues_(queues), number_(last), sensor_(sensor) {}
+
+  std::size_t guess() const { return number_; }
+
+  bool is_right(std::size_t number) const {
+    return number < queues_.size() && queues_[number].sensor() == sensor_;
+  }
+
+  // Null if the guess is wrong.
+  SensorQueue* find(SensorId sensor) {
+    const std::size_t by_id = number_ + (raw(sensor) - raw(std::exchange(sensor_, sensor)));
+    if (is_right(by_id)) [[likely]] {
+      number_ = by_id;
+    } else if (!is_right(++number_)) {
+      return nullptr;
+    }
+    SensorQueue* const queue = &queues_[number_];
+    if (number_ + queues_ahead < queues_.size()) {
+      queue[queues_ahead].prefetch_self();
+      queue[queues_ahead / 2].prefetch_end();
+    }
+    return queue;
+  }
+
+ private:
+  std::span<SensorQueue> queues_;
+  std::size_t number_;
+  SensorId sensor_;
+};
+
+// Takes the streaks from `first` on, for as long as each goes straight on from its sensor's last.
+// Returns the place of the one that does not, at whose queue the finder has guessed.
+VECTORISED std::size_t extend_queues(const StreakEnds& streaks, const Courses& courses,
+                                     std::size_t first, std::size_t values_size,
+                                     QueueFinder& finder) {
+  QueueFinder own = finder;
+  const std::size_t end = streaks.size();
+  const std::uint8_t* past = streaks.streak(first).values;
+  for (; first < end; ++first) {
+    SensorQueue* const queue = own.find(streaks.sensor(first));
+    const Amount amount{streaks.count(first), streaks.count(first) * values_size};
+    if (queue == nullptr || !queue->extend(courses[first], amount, past += amount.bytes)) break;
+  }
+  finder = own;
+  return first;
+}
+
+VECTORISED void find_courses(const StreakEnds& streaks, std::uint32_t layout, Courses& courses) {
+  find_courses(streaks.heads(), streaks.size(), layout, courses.data());
+}
 
 // Returns how many records it has added.
-VECTORISED std::size_t add_sheet(const Sheet& sheet, std::uint32_t layout, Instant after,
-                                 Instant through, std::vector<SensorQueue>& queues,
-                                 const AddSlowly& add_slowly) {
+[[gnu::flatten]] std::size_t add_sheet(const Sheet& sheet, std::uint32_t layout, Instant after,
+                                       Instant through, double growth,
+                                       std::vector<SensorQueue>& queues,
+                                       const FindQueue& find_queue) {
   const bool is_whole = sheet.least() > after && sheet.greatest() <= through;
-  std::size_t records = 0;
-  // Sheets are in order of sensor, as the queues mostly are, and ids mostly have no gaps.
-  std::size_t number = SIZE_MAX;
-  SensorId last{};
-  const auto is_of = [&](std::size_t guess, SensorId sensor) {
-    return guess < queues.size() && queues[guess].sensor() == sensor;
-  };
-  sheet.for_each([&](const Streak& whole, std::size_t) {
-    const Streak streak = is_whole ? whole : whole.within(after, through);
-    if (streak.count == 0) return;
-    records += streak.count;
-    const std::size_t by_id =
-        number + (raw(streak.sensor) - raw(std::exchange(last, streak.sensor)));
-    number = is_of(by_id, streak.sensor) ? by_id : number + 1;
-    if (number + queues_ahead < queues.size()) queues[number + queues_ahead].prefetch_self();
-    if (!is_of(number, streak.sensor) || !queues[number].extend(streak, layout))
-      number =
-          add_slowly(Streak(streak), number);  // The copy lets the usual one stay in registers.
-  });
+  const std::size_t values_size = size_of(sheet.layout());
+  std::size_t records = is_whole ? sheet.records() : 0;
+  QueueFinder finder(queues);
+  Courses courses;  // NOLINT(*-member-init)
+  for (StreakEnds streaks(sheet); streaks.next();) {
+    if (is_whole) find_courses(streaks, layout, courses);
+    bool was_listed = false;  // The next is then likely to be so too.
+    for (std::size_t i = 0; i < streaks.size(); ++i) {
+      SensorQueue* queue = nullptr;
+      if (is_whole && !was_listed) {
+        i = extend_queues(streaks, courses, i, values_size, finder);
+        if (i == streaks.size()) break;
+      } else {
+        queue = finder.find(streaks.sensor(i));
+      }
+      const Streak streak = is_whole ? streaks.streak(i) : streaks.streak(i).within(after, through);
+      if (!is_whole) records += streak.count;
+      if (streak.count == 0 || (queue != nullptr && queue->extend_list(streak, layout))) continue;
+      const bool was_guessed = finder.is_right(finder.guess());
+      const std::size_t number = was_guessed ? finder.guess() : find_queue(streak.sensor);
+      finder = QueueFinder(queues, number, streak.sensor);
+      const Amount amount{streak.count, streak.count * values_size};
+      if (was_guessed || !is_whole ||
+          !queues[number].extend(courses[i], amount, streak.values + amount.bytes)) {
+        queues[number].add(Streak(streak), layout, growth);  // The copy keeps this in registers.
+      }
+      was_listed = queues[number].is_listed();
+    }
+  }
   return records;
 }
 
 }  // namespace
 
-Slicer::Slicer(const Records& picture) : carried_(picture.size()) {
+Slicer::Slicer(const Records& picture, std::size_t spare_bytes)
+    : spare_bytes_(spare_bytes), carried_(picture.size()) {
   queues_.reserve(picture.size());
   add(picture);
   in_picture_ = std::exchange(waiting_, {});
@@ -83,9 +168,15 @@ void Slicer::add(const Records& records) {
   std::vector<std::uint32_t> layouts;
   layouts.reserve(records.layouts.size());
   for (const Layout& layout : records.layouts) layouts.push_back(number_of(layout));
+  const auto values = std::make_shared<Bytes>(records.values.size() + ValueRope::slack);
+  std::ranges::copy(records.values, values->begin());
+  lenders_.push_back(values);
+  lenders_bytes_ += values->size();
   for (std::size_t row = 0; row < records.size(); ++row) {
     const std::uint32_t number = number_of(records.sensor[row]);
-    queues_[number].add(records[row], layouts[records.layout[row]]);
+    Streak streak = Streak::of(records[row]);
+    streak.values = values->data() + records.offset[row];
+    queues_[number].add(streak, layouts[records.layout[row]]);
   }
   waiting_ = waiting_ + Amount{records.size(), records.values.size()};
   is_in_order_ = false;
@@ -97,18 +188,26 @@ Result<> Slicer::add(const BatchRef& batch, BatchReader& reader, Instant after, 
   const double growth = growth_after(share);
   for (const Sheet& sheet : view->sheets()) {
     const std::uint32_t layout = number_of(sheet.layout());
-    const auto add_slowly = [&](const Streak& streak, std::size_t number) {
-      const bool was_tried = number < queues_.size() && queues_[number].sensor() == streak.sensor;
-      if (!was_tried) number = number_of(streak.sensor);
-      if (was_tried || !queues_[number].extend(streak, layout))
-        queues_[number].add(streak, layout, growth);
-      return number;
-    };
-    const std::size_t records = add_sheet(sheet, layout, after, through, queues_, add_slowly);
+    const std::size_t records = add_sheet(sheet, layout, after, through, growth, queues_,
+                                          [this](SensorId sensor) { return number_of(sensor); });
     waiting_ = waiting_ + Amount{records, records * size_of(sheet.layout())};
   }
   is_in_order_ = false;
+  lenders_.push_back(view);
+  lenders_bytes_ += batch.weight();
+  if (lenders_bytes_ > spare_bytes_ + (waiting_ + in_picture_).bytes * 3 / 2) let_go_of_batches();
   return {};
+}
+
+// An archive's batches may each have only a little of a block.
+void Slicer::let_go_of_batches() {
+  RARE_PATH("a block's values are copied out of their batches");
+  lenders_bytes_ = ValueRope::slack;
+  for (const SensorQueue& queue : queues_) lenders_bytes_ += queue.added().bytes;
+  const auto values = std::make_shared<Bytes>(lenders_bytes_);
+  std::uint8_t* to = values->data();
+  for (SensorQueue& queue : queues_) to = queue.move_values_to(to);
+  lenders_ = {values};
 }
 
 void Slicer::put_in_order() {
@@ -245,21 +344,22 @@ Result<> Slicer::give_runs(const TakeRun& take_run,
   for (std::size_t place = 0; place < by_sensor_.size(); ++place) {
     const std::uint32_t number = by_sensor_[place];
     const SensorQueue& queue = queues_[number];
+    if (place + 2 < by_sensor_.size()) queues_[by_sensor_[place + 2]].prefetch_lists();
     if (queue.added().records == 0) continue;
     std::uint64_t given = number < carried_ ? 1 : 0;
     for (std::size_t slice = 0; slice < slice_ends_.size(); ++slice) {
       const std::uint64_t end = slice_ends_[slice][number];
-      // The next run comes while this one is packed.
+      ValueRope::Lookahead next;
       if (slice + 1 < slice_ends_.size()) {
-        queue.prefetch(end, slice_ends_[slice + 1][number]);
+        next = queue.look_ahead(end, slice_ends_[slice + 1][number]);
       } else if (place + 1 < by_sensor_.size()) {
-        queues_[by_sensor_[place + 1]].prefetch(0, slice_ends_[0][by_sensor_[place + 1]]);
+        next = queues_[by_sensor_[place + 1]].look_ahead(0, slice_ends_[0][by_sensor_[place + 1]]);
       }
       for (std::uint64_t first = std::max<std::uint64_t>(given, 1) - 1; first < end;
            first += run.count) {
         queue.get_run(first, end, layouts_.layouts, run);
         run.carried = first < given;
-        take_run(run, slice);
+        take_run(run, slice, next);
       }
       given = end;
     }

@@ -18,8 +18,9 @@ class Slicer {
     TimeSpan stamps;
   };
 
-  // The picture's records count as taken already.
-  explicit Slicer(const Records& picture);
+  // The picture's records count as taken already. Values are left in their batches, unless those
+  // take over `spare_bytes` plus one and a half times as much memory.
+  Slicer(const Records& picture, std::size_t spare_bytes);
 
   void add(const Records& records);
 
@@ -44,18 +45,23 @@ class Slicer {
   Records picture() const;
 
   // Once all are taken. Gives each sensor's runs in turn, by slice, and then ends that sensor. In
-  // each slice they start with the picture before it.
-  using TakeRun = std::function<void(const RunColumns& run, std::size_t slice)>;
+  // each slice they start with the picture before it. `next` is for the run that follows.
+  using TakeRun =
+      std::function<void(const RunColumns& run, std::size_t slice, ValueRope::Lookahead& next)>;
   Result<> give_runs(const TakeRun& take_run, const std::function<Result<>(SensorId)>& end_sensor);
 
  private:
   std::uint32_t number_of(const Layout& layout) { return layouts_.intern(layout); }
   std::uint32_t number_of(SensorId sensor);
+  void let_go_of_batches();
   void put_in_order();
   void shorten(Cut& cut, Amount limit);
   void add_ties(Cut& cut, Amount limit, const std::vector<std::uint32_t>& numbers) const;
 
   Records layouts_;  // Only its layouts.
+  std::size_t spare_bytes_;
+  std::vector<std::shared_ptr<const void>> lenders_;  // Of the queues' values.
+  std::size_t lenders_bytes_ = 0;
   std::vector<SensorQueue> queues_;
   boost::unordered_flat_map<SensorId, std::uint32_t> numbers_;
   std::vector<std::uint32_t> by_sensor_;

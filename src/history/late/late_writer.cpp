@@ -68,7 +68,8 @@ Result<> LateWriter::add(std::vector<BatchRef> batches) {
   BatchReader reader;
   LateEntries entries;
   for (const BatchRef& batch : batches) {
-    const BatchContent& content = *TRY(reader.read(batch));
+    const auto view = TRY(reader.view(batch));
+    const BatchContent& content = view->rest();
     entries.append(content.rejected, content.reasons, batch.reach);
     if (entries.size() >= 2 * shape_.late_file_weight ||
         entries.records.values.size() >= file_values_max) {

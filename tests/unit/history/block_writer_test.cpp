@@ -133,6 +133,10 @@ TEST(BlockWriter, GivesTheSameFilesHoweverTheRecordsWereBatched) {
 
     std::ranges::stable_sort(order, {}, [&](std::uint32_t row) { return records.sensor[row]; });
     ASSERT_EQ(in_order.index, Rewritten(shape, batches_of(records, order, 300), ends).index);
+    order = all_rows_of(records);
+    for (std::size_t row = 0; row + 40 < order.size(); row += 1 + random() % 200)
+      std::swap(order[row], order[row + random() % 40]);
+    ASSERT_EQ(in_order.index, Rewritten(shape, batches_of(records, order, 90), ends).index);
     std::ranges::shuffle(order, random);
     ASSERT_EQ(in_order.index, Rewritten(shape, batches_of(records, order, 70), ends).index);
   }

@@ -65,6 +65,8 @@ TEST_F(EdgeDigest, ComesBackOnceTheRetentionIsShort) {
 
 TEST_F(EdgeDigest, OnDemandReadsTheLogOnlyOnce) {
   EXPECT_FALSE(hashes_after_a_while());
+  rig.restart();  // So that no batch is in memory.
+  traffic.feed(rig);
   const auto bytes_read_for = [&](Instant at) {
     const std::uint64_t before = rig.disk.bytes_read();
     EXPECT_TRUE(rig.ask(DigestQuery{at}));
