@@ -60,8 +60,9 @@ Result<storage::BatchEntry> restored(Batch batch, Instant logged, const Cut& cut
   BatchContent content;
   TRY(decode_batch(batch, content));
   const std::vector<std::uint32_t> kept = rows_kept(content.saved, cut, left_out);
-  bool changed = kept.size() < content.saved.size();
-  if (changed) {
+  const bool loses_records = kept.size() < content.saved.size();
+  bool changed = loses_records;
+  if (loses_records) {
     const Records all = std::exchange(content.saved, {});
     content.saved.append(all, kept);
   }
@@ -75,7 +76,11 @@ Result<storage::BatchEntry> restored(Batch batch, Instant logged, const Cut& cut
     restore_note(note, cut, renumber);
     changed = true;
   }
-  if (changed) batch = encode_batch(batch.stream, batch.number, batch.seal, content, batch.side);
+  if (changed) {
+    Body body = encode_body(content);
+    if (!loses_records) body.greatest = batch.greatest;  // L6. It may raise the logging stamp.
+    batch = make_batch(batch.stream, batch.number, batch.seal, std::move(body), batch.side);
+  }
   return storage::entry_for(*TRY(BatchView::of(batch)));
 }
 

@@ -3,6 +3,8 @@
 #include "admin/backup/backup.h"
 #include "admin/backup/backup_folder.h"
 #include "admin/backup/coverage.h"
+#include "admin/backup/replica_files.h"
+#include "wire/batch_view.h"
 
 namespace freezeframe::backup {
 namespace {
@@ -35,6 +37,36 @@ TEST(Backups, ACopyHasMoreIfTheNextLacksAnyOfItsRecordsOrLateRecords) {
     EXPECT_FALSE(may_have_more(*folder, lesser, end_of_time, whole));
   }
   EXPECT_TRUE(may_have_more(*folder, copy_of({}, span), end_of_time, copy_of(span, {})));
+  std::filesystem::remove_all(path);
+}
+
+// The note of a move names a group, so its batch is encoded again.
+TEST(Backups, ARestoredBatchKeepsALoggingStampThatWasRaised) {
+  const auto path = std::filesystem::path(testing::TempDir()) / fmt::format("raised-{}", getpid());
+  const auto folder = BackupFolder::open(path, BackupFolder::Use::write).value();
+  constexpr StreamId stream{1};
+  BatchContent content;
+  content.notes.push_back({SensorId{0}, SensorNote::Move{GroupId{1}, Instant(10s)}});
+  Body body = encode_body(content);
+  body.greatest = Instant(14s);
+  const Batch batch = make_batch(stream, 1, Instant(10s), body, false);
+  const GroupCopy copy{.config = {.streams = {{.id = stream}}},
+                       .base = folder->put(GroupId{}, serialize(storage::Base())).value(),
+                       .log = {{stream, 1, batch.prefix(),
+                                folder->put(GroupId{}, serialize(std::vector{batch})).value()}}};
+
+  Bytes log;
+  ASSERT_TRUE(make_replica_files(*folder, copy, {.at = Instant(20s), .sensors = 1}, {},
+                                 [&](SeedFile file, ByteSpan bytes) -> Result<> {
+                                   if (file.kind == SeedFile::Kind::log)
+                                     log.assign(bytes.begin(), bytes.end());
+                                   return {};
+                                 }));
+  Bytes expected;
+  const SharedBytes rest =
+      storage::frame_entry(storage::entry_for(*BatchView::of(batch).value()), 0, 0, 0, expected);
+  expected.insert(expected.end(), rest.span().begin(), rest.span().end());
+  EXPECT_EQ(log, expected);
   std::filesystem::remove_all(path);
 }
 
