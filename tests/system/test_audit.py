@@ -19,9 +19,11 @@ from audit.record import (Backup, Gap, Hold, Ill, Lags, Read, Record, Row,  # no
 
 S = 10**9
 
-# Either is played in a run of its own.
+# Each of these is played in a run of its own.
 NO_RIGHT_CLOCK = ["start_group_with_no_right_clock", "start_group_with_one_wrong_time"]
 TWO_CLOCKS = ["start_group_with_wrong_clocks", "step_two_clocks"]
+SECOND_FAULTS = ["strike_beside_a_newcomer", "strike_after_losing_a_site",
+                 "reset_two_beside_dead_nodes", "black_out"]
 
 
 def audit(folder: Path, *options: str) -> None:
@@ -31,12 +33,16 @@ def audit(folder: Path, *options: str) -> None:
 
 @pytest.mark.parametrize("seed", ["1", "6"])  # The second has a retention, and replaces unasked.
 def test_every_promise_holds_through_every_kind_of_fault(tmp_path: Path, seed: str) -> None:
-    audit(tmp_path, "--seed", seed, "--without", *NO_RIGHT_CLOCK, TWO_CLOCKS[0])
+    audit(tmp_path, "--seed", seed, "--without", *NO_RIGHT_CLOCK, TWO_CLOCKS[0], *SECOND_FAULTS)
 
 
 @pytest.mark.parametrize("seed", ["1", "6"])
 def test_every_promise_holds_when_faults_of_clocks_overlap(tmp_path: Path, seed: str) -> None:
-    audit(tmp_path, "--seed", seed, "--without", NO_RIGHT_CLOCK[1])
+    audit(tmp_path, "--seed", seed, "--without", NO_RIGHT_CLOCK[1], *SECOND_FAULTS)
+
+
+def test_a_second_fault_needs_no_operator_and_loses_nothing(tmp_path: Path) -> None:
+    audit(tmp_path, "--seed", "2", "--only", *SECOND_FAULTS)
 
 
 def test_every_promise_holds_with_a_tier_that_fails(tmp_path: Path) -> None:

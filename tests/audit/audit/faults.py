@@ -9,13 +9,14 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from . import backups, clock_faults, corrections, pair_faults, retention_faults
+from . import backups, clock_faults, corrections, pair_faults, retention_faults, second_faults
+from .disk_faults import copy_disk, empty, put_back
 from .frames import ARRAYS, PMUS
 from .jobs import wait_for
 from .record import Ill
 from .scene import ClientScene, Scene, dead, fill, paused
 from .shifted_clock import own_clock_file
-from .site import GATEWAYS, HUB, Site
+from .site import GATEWAYS, HUB, Site, release_of
 
 
 def _pause(scene: Scene, hosts: list[str]) -> None:
@@ -94,33 +95,16 @@ def kill_collectors(scene: Scene) -> None:
     _kill(scene, _collectors(scene))
 
 
-def _empty(disk: Path) -> None:
-    for entry in disk.iterdir():
-        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
-
-
 def wipe_disk(scene: Scene) -> None:
     with scene.site.stopped(node := scene.node()) as disk:
-        _empty(disk)
+        empty(disk)
         scene.lasts(f"{node} is wiped")
 
 
-def _copied(backup: Path, disk: Path) -> bool:
-    with contextlib.suppress(shutil.Error):  # Another fault may have filled the disk.
-        shutil.copytree(backup, disk, dirs_exist_ok=True)
-        return True
-    return False
-
-
 def roll_back_disk(scene: Scene) -> None:
-    backup = scene.site.folder / f"{(node := scene.node())}.backup"
-    if not backup.exists():
-        with scene.site.stopped(node) as disk:
-            shutil.copytree(disk, backup)
-        time.sleep(1)
+    copy_disk(scene, node := scene.node())
     with scene.site.stopped(node) as disk:
-        _empty(disk)
-        wait_for(scene.record, "room for the old copy", lambda: _copied(backup, disk))
+        put_back(scene, node, disk)
         scene.lasts(f"{node} is put back from an old copy")
 
 
@@ -301,9 +285,13 @@ PAIR_IN_OUTAGES: list[Fault] = [
     pair_faults.hold_a_frame_from_the_future, pair_faults.send_the_future_to_starting_gateways,
     pair_faults.kill_gateways_before_they_connect]
 
+SECOND_FAULTS: list[Fault] = [
+    second_faults.strike_beside_a_newcomer, second_faults.strike_after_losing_a_site,
+    second_faults.reset_two_beside_dead_nodes, second_faults.black_out]
+
 # Only these may stop pictures for longer than a gateway's grace.
 OUTAGES: list[Fault] = [
-    crash_beside_a_dead_node, roll_back_beside_a_dead_node, lose_site,
+    crash_beside_a_dead_node, roll_back_beside_a_dead_node, lose_site, *SECOND_FAULTS,
     *PAIR_IN_OUTAGES, kill_nodes, kill_cluster, kill_cluster_as_writers_start, fill_disks,
     cut_links, retention_faults.keep_more_in_an_outage, clock_faults.step_two_clocks,
     clock_faults.step_clocks_in_turn, clock_faults.start_group_with_wrong_clocks,
@@ -347,6 +335,8 @@ def possible_faults(site: Site) -> list[Fault]:
         kill_cluster, kill_cluster_as_writers_start, replace_node, rebalance,
         crash_beside_a_dead_node, drain_node, remove_group, lose_site,
         retention_faults.keep_more_without_a_replica, retention_faults.keep_more_in_an_outage]
+    if all(release_of(site.programs[node]) >= (0, 9) for node in site.nodes):
+        faults += SECOND_FAULTS
     faults += COLLECTOR_FAULTS if site.collectors else []
     faults += CLOCK_FAULTS if site.steps_clocks(site.nodes[0]) else []
     faults += CORRECTIONS if own_clock_file() else []

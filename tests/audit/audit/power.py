@@ -1,8 +1,6 @@
 """A site where the end of a node or a gateway also cuts its power."""
 
 import contextlib
-import os
-import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -36,11 +34,7 @@ class PoweredSite(Site):
         shell(f"umount --lazy {disk}")
         Path(f"{disk}.copy").replace(f"{disk}.image")
         self._mount(host)
-        # A node's notes are in memory, so they outlive its process but not its machine's power.
-        for owner in Path(f"/dev/shm/freezeframe-notes-{os.geteuid()}").glob("*/data"):
-            with contextlib.suppress(FileNotFoundError):  # Nodes clear away those of old runs.
-                if owner.readlink() == disk.resolve():
-                    shutil.rmtree(owner.parent)
+        self.forget_notes(host)
 
     @contextlib.contextmanager
     def stopped(self, node: str) -> Iterator[Path]:

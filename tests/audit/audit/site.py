@@ -276,6 +276,13 @@ class Site(Client):
                     self.crashes.append(f"{node} ended by itself, with {process.returncode}")
                 self._dead_since[node] = time.monotonic()
 
+    def forget_notes(self, host: str) -> None:
+        """A node's notes are in memory, so they outlive its process but not its machine's power."""
+        for owner in Path(f"/dev/shm/freezeframe-notes-{os.geteuid()}").glob("*/data"):
+            with contextlib.suppress(FileNotFoundError):  # Nodes clear away those of old runs.
+                if owner.readlink() == self.disk(host).resolve():
+                    shutil.rmtree(owner.parent)
+
     @contextlib.contextmanager
     def stopped(self, node: str) -> Iterator[Path]:
         """Gives the node's disk, while no other fault can start it."""

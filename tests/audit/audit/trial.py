@@ -18,7 +18,7 @@ from .chains import write_chains
 from .classes import change_class, classes
 from .expiry import outlive_records, start_rollups
 from .faults import (BACKUPS, BAD_DISKS, CLIENT_FAULTS, CLOCK_FAULTS, ONE_REPLICA, OUTAGES,
-                     UNFELT, Fault, possible_faults)
+                     SECOND_FAULTS, UNFELT, Fault, possible_faults)
 from .fleet import Fleet
 from .frames import ARRAYS, NEVER, PMUS, Failure
 from .jobs import Worker, start, wait_for
@@ -238,8 +238,13 @@ class Trial:
                 and fault.__name__ not in self._without]
 
     def _round(self, clients: Clients) -> list[Fault]:
-        self._play(faults := self._deal(), clients)
-        if set(faults) & set(BAD_DISKS) or self._draw.random() < 0.3:
+        faults = self._deal()
+        if others := [fault for fault in faults if fault not in SECOND_FAULTS]:
+            self._play(others, clients)
+        for fault in (fault for fault in faults if fault in SECOND_FAULTS):
+            self._wait_until_whole()
+            self._play([fault], clients)
+        if set(faults) & {*BAD_DISKS, *SECOND_FAULTS} or self._draw.random() < 0.3:
             self._rest()
         return faults
 
