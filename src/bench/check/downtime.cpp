@@ -45,7 +45,9 @@ Downtime::Downtime(const Scenario& scenario, std::span<const Strike> strikes)
            other != out_until.end() && other->first.group == seat.group; ++other) {
         if (other->first != seat) others_back = std::max(others_back, other->second);
       }
-      add(from, std::min(until, others_back));
+      // The dead replica's vote must have moved by then.
+      if (scenario.events[event].target != Target::survivor)
+        add(from, std::min(until, others_back));
       out_until[seat] = std::max(out_until[seat], back);
     }
   }

@@ -71,7 +71,8 @@ NodeId FaultInjector::node_at(const Seat& seat, const Event& event) const {
   const GroupId group = groups_[seat.group];
   const std::vector<NodeId> roster = stage_.admin.cached()->find(group)->roster;
   const NodeId node = roster.at(seat.position);
-  const bool drawn = event.target == Target::replica || event.target == Target::rack;
+  const bool drawn = event.target == Target::replica || event.target == Target::rack ||
+                     event.target == Target::survivor;
   if (!drawn || !destroys_data(event) || !stage_.local.has(raw(node))) return node;
   const auto damaged = std::ranges::find_if(roster, [&](NodeId other) {
     return damaged_.contains({group, other});
@@ -149,7 +150,8 @@ void FaultInjector::inflict(const Strike& strike, ProcessIndex process) {
   const Event& event = event_of(strike);
   LocalProcesses& local = stage_.local;
   const std::filesystem::path folder = data_folder_of(local.cluster(), NodeId{process});
-  if (kills(event.fault) && event.fault != Fault::power_loss) local.kill(process);
+  if (kills(event.fault) && event.fault != Fault::power_loss && event.fault != Fault::reset)
+    local.kill(process);
   switch (event.fault) {
     case Fault::pause:
       return local.pause(process);
@@ -157,6 +159,9 @@ void FaultInjector::inflict(const Strike& strike, ProcessIndex process) {
       return stutter(strike, process, strike.when.from);
     case Fault::power_loss:
       return local.cut_power(process);
+    case Fault::reset:
+      local.cut_power(process);
+      return local.while_down(process, [folder] { forget_notes(folder); });
     case Fault::wipe:
       return local.while_down(process, [folder] { wipe_folder(folder); });
     case Fault::old_disk: {

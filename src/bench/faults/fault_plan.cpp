@@ -45,6 +45,8 @@ class Planner {
     Elapsed busy_until{};
     Elapsed disk_faulty_until{};
     std::uint32_t faulty_disk = 0;
+    Elapsed dead_until{};
+    std::uint32_t dead = 0;
   };
 
   std::vector<std::uint32_t> some_of(std::size_t all, std::size_t count) {
@@ -84,6 +86,11 @@ class Planner {
       for (std::uint32_t next = 0; next < event.count; ++next) {
         seats.push_back({first.group, (first.position + next) % roster_size});
       }
+    } else if (event.target == Target::survivor) {
+      const auto group = std::ranges::max_element(groups_, {}, &GroupState::dead_until);
+      const std::uint32_t position = positions[positions[0] == group->dead ? 1 : 0];
+      const auto place = static_cast<std::uint32_t>(group - groups_.begin());
+      seats.push_back(spare_the_majority({place, position}, event, now));
     } else if (event.target == Target::rack) {
       for (std::uint32_t group = 0; group < groups_.size(); ++group) {
         seats.push_back(spare_the_majority({group, positions[0]}, event, now));
@@ -100,6 +107,8 @@ class Planner {
     GroupState& group = groups_[seat.group];
     const Elapsed until = event.fault == Fault::replace ? when.from + disk_recovery : when.until;
     group.busy_until = std::max(group.busy_until, until);
+    if (event.fault == Fault::kill && until > group.dead_until)
+      std::tie(group.dead_until, group.dead) = std::pair(until, seat.position);
     if (!harms_disk(event.fault)) return;
     group.disk_faulty_until = std::max(group.disk_faulty_until, until + disk_recovery);
     group.faulty_disk = seat.position;

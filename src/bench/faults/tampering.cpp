@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "runtime/files/shared_memory.h"
+
 namespace freezeframe::bench {
 namespace {
 
@@ -39,6 +41,11 @@ void flip_a_written_bit(const fs::path& path, Dice& dice) {
 void wipe_folder(const fs::path& folder) {
   std::error_code gone;
   fs::remove_all(folder, gone);
+}
+
+void forget_notes(const std::filesystem::path& folder) {
+  std::error_code gone;
+  if (const auto notes = boot_folder_of(folder)) fs::remove_all(*notes, gone);
 }
 
 void back_up_folder(const fs::path& folder, const fs::path& backup) {

@@ -9,6 +9,9 @@ namespace freezeframe::bench {
 
 void wipe_folder(const std::filesystem::path& folder);
 
+// What its node kept in memory for its next process, as a reboot would.
+void forget_notes(const std::filesystem::path& folder);
+
 // As a backup would: the node may be running, and files that vanish meanwhile are left out.
 void back_up_folder(const std::filesystem::path& folder, const std::filesystem::path& backup);
 void restore_folder(const std::filesystem::path& folder, const std::filesystem::path& backup);

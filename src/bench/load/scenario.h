@@ -106,6 +106,7 @@ enum class Fault : std::uint8_t {
   stutter,
   kill,
   power_loss,
+  reset,
   wipe,
   old_disk,
   corrupt,
@@ -127,7 +128,17 @@ std::string_view name_of(Fault fault);
 
 constexpr bool kills(Fault fault) { return fault >= Fault::kill && fault <= Fault::corrupt; }
 
-enum class Target : std::uint8_t { replica, group, rack, gateway, all, collector, sensors, none };
+enum class Target : std::uint8_t {
+  replica,
+  group,
+  rack,
+  survivor,
+  gateway,
+  all,
+  collector,
+  sensors,
+  none
+};
 enum class Direction : std::uint8_t { both, in, out };
 enum class Counterpart : std::uint8_t { all, replicas, gateways };
 

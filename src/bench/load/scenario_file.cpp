@@ -19,11 +19,11 @@ namespace {
 
 // In the order of their enums.
 constexpr auto fault_names = std::to_array<std::string_view>(
-    {"pause", "stutter", "kill", "power_loss", "wipe", "old_disk", "corrupt", "slow_disk",
-     "disk_full", "slow_link", "narrow_link", "cut", "replace", "add_group", "clock_step",
-     "clock_unlock", "burst", "hold", "silence"});
-constexpr auto target_names =
-    std::to_array<std::string_view>({"replica", "group", "rack", "gateway", "all", "collector"});
+    {"pause",     "stutter",    "kill",         "power_loss", "reset",       "wipe",   "old_disk",
+     "corrupt",   "slow_disk",  "disk_full",    "slow_link",  "narrow_link", "cut",    "replace",
+     "add_group", "clock_step", "clock_unlock", "burst",      "hold",        "silence"});
+constexpr auto target_names = std::to_array<std::string_view>(
+    {"replica", "group", "rack", "survivor", "gateway", "all", "collector"});
 
 constexpr Duration duration_max = std::chrono::days{30};
 constexpr Between<Duration> any_duration{-duration_max, duration_max};
@@ -240,7 +240,7 @@ void read_target(Keys& keys, Event& event) {
   const bool needs_sensors = fault == Fault::clock_unlock || fault == Fault::burst ||
                              fault == Fault::hold || fault == Fault::silence;
   const bool needs_replicas =
-      (fault >= Fault::wipe && fault <= Fault::disk_full) || fault == Fault::replace;
+      (fault >= Fault::reset && fault <= Fault::disk_full) || fault == Fault::replace;
   std::string target = needs_sensors ? "*" : "replica";
   keys.get("target", target);
   const auto* process = std::ranges::find(target_names, target);

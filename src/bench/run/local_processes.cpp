@@ -66,7 +66,7 @@ std::filesystem::path switches_file_in(const std::filesystem::path& folder) {
 
 FaultSwitches::Needs hooks_needed(const Scenario& scenario, HostPlace berth) {
   const Between<Duration> offset = scenario.cluster.clock_offset;
-  const bool power = scenario.has(Fault::power_loss);
+  const bool power = scenario.has(Fault::power_loss) || scenario.has(Fault::reset);
   return {.disk = power || scenario.has(Fault::slow_disk) || scenario.has(Fault::disk_full),
           .power = power,
           .clock = berth.remote || scenario.has(Fault::clock_step) || offset.least != 0ns ||
