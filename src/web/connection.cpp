@@ -135,6 +135,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void read_body(bool invite, Sent done) {
+    // Each read takes only what the buffer has room for, and a new one has room for 512 bytes.
+    constexpr std::uint64_t read_bytes = 64 << 10;
+    input_.reserve(std::min(parser_->content_length().value_or(read_bytes), read_bytes));
     static constexpr std::string_view invitation = "HTTP/1.1 100 Continue\r\n\r\n";
     tcp_.expires_after(patience);
     auto then = [this, invite, done = std::move(done)](beast::error_code error,

@@ -44,6 +44,8 @@ std::size_t find_end_of_series(std::string_view text, std::size_t at) {
   return to_space.ends_with('\\') ? find_unescaped<' '>(text, at) : to_space.size();
 }
 
+bool ends_a_token(char each) { return each == ',' || each == ' ' || each == '\r' || each == '\n'; }
+
 // A backslash before any other character stands for itself.
 std::string unescaped(std::string_view text, std::string_view escapable) {
   std::string plain;
@@ -148,13 +150,41 @@ const char* PointParser::read_point(Point& point) {
 
 std::string_view PointParser::take_token() {
   const std::size_t start = at_;
-  for (char each = next(); each != ',' && each != ' ' && each != '\r' && each != '\n';
-       each = next())
-    ++at_;
+  while (!ends_a_token(next())) ++at_;
   return text_.substr(start, at_ - start);
 }
 
+// The usual value, such as -12.5, in one pass. Up to 15 digits and their power of ten are both
+// exact as doubles, so the one division rounds just as a full parser does.
+std::optional<double> PointParser::take_short_decimal() {
+  static constexpr std::array powers{1e0, 1e1, 1e2,  1e3,  1e4,  1e5,  1e6,  1e7,
+                                     1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15};
+  const bool is_negative = next() == '-';
+  std::size_t at = at_ + (is_negative ? 1 : 0);
+  std::uint64_t number = 0;
+  const auto take_digits = [&] {
+    const std::size_t start = at;
+    for (; at < text_.size() && text_[at] >= '0' && text_[at] <= '9'; ++at)
+      number = 10 * number + (text_[at] - '0');
+    return at - start;
+  };
+  const std::size_t whole = take_digits();
+  const bool has_point = at < text_.size() && text_[at] == '.';
+  at += has_point ? 1 : 0;
+  const std::size_t decimals = has_point ? take_digits() : 0;
+  if (whole == 0 || whole + decimals >= powers.size() ||
+      (at < text_.size() && !ends_a_token(text_[at])))
+    return std::nullopt;
+  at_ = at;
+  const double size = static_cast<double>(number) / powers[decimals];
+  return is_negative ? -size : size;
+}
+
 const char* PointParser::read_value(Point::Value& value) {
+  if (const std::optional number = take_short_decimal()) {
+    value.field = append_number(ChannelType::float64, *number, bytes_);
+    return nullptr;
+  }
   std::string_view token = take_token();
   if (token.empty()) return "a field has no value";
   if (const char suffix = token.back(); suffix == 'i' || suffix == 'u') {
@@ -248,7 +278,7 @@ Result<SensorSpec> spec_of(std::string sensor, const Series& series, Field first
 }
 
 Error misfit(Field value, const std::string& sensor, const std::vector<Channel>& channels) {
-  if (fits({value.type, 0}, channels)) {
+  if (fits(Field{value.type, 0}, channels)) {
     return {ErrorCode::invalid, fmt::format("a string has {} bytes, and {} takes at most {}",
                                             value.size, sensor, channels[0].field.size)};
   }

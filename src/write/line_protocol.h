@@ -43,6 +43,7 @@ class PointParser {
   void skip_spaces();
   std::string_view take_token();
   const char* read_point(Point& point);
+  std::optional<double> take_short_decimal();
   const char* read_value(Point::Value& value);
   const char* read_string(Point::Value& value);
   const char* read_time(Point& point);
@@ -68,10 +69,12 @@ Result<Series> parse_series(std::string_view text);
 // The sensor that a field registers with its first value.
 Result<SensorSpec> spec_of(std::string sensor, const Series& series, Field first);
 
-// Whether a sensor with these channels takes such a value. Text is padded to the channel's size.
+// Whether a channel takes such a value. Text is padded to the channel's size.
+inline bool fits(Field value, Field channel) {
+  return channel.type == value.type && channel.size >= value.size;
+}
 inline bool fits(Field value, const std::vector<Channel>& channels) {
-  return channels.size() == 1 && channels[0].field.type == value.type &&
-         channels[0].field.size >= value.size;
+  return channels.size() == 1 && fits(value, channels[0].field);
 }
 Error misfit(Field value, const std::string& sensor, const std::vector<Channel>& channels);
 

@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::size_t reasons_max = 10;
 
+// Of the text, as in "mw=12.5,".
+constexpr std::size_t usual_value_bytes_min = 8;
+
 // The gateway begins on these while the rest are made.
 constexpr std::size_t offers_per_append = 2048;
 constexpr std::size_t padded_bytes_per_append = 1 << 20;
@@ -31,6 +34,16 @@ std::size_t PointWriter::Hash::operator()(std::string_view text) const {
   return checksum({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
 }
 
+const PointWriter::Target* PointWriter::Targets::find(std::string_view key,
+                                                      std::size_t& next) const {
+  if (next >= in_order.size() || in_order[next].key != key) {
+    const auto found = places.find(key);
+    if (found == places.end()) return nullptr;
+    next = found->second;
+  }
+  return &in_order[next++];
+}
+
 class PointWriter::Body {
  public:
   Body(PointWriter& writer, std::string_view text, Duration precision)
@@ -38,7 +51,11 @@ class PointWriter::Body {
         gateway_(writer.shared_->gateway()),
         catalog_(gateway_.catalog()),
         dataset_(*catalog_->find(writer.shared_->options().dataset)),
-        parser_(text, precision, bytes_) {}
+        parser_(text, precision, bytes_) {
+    const std::size_t likely_values = std::min(text.size() / usual_value_bytes_min, values_max);
+    values_.reserve(likely_values);
+    bytes_.reserve(likely_values * sizeof(double));
+  }
 
   Result<PointsOutcome> write(const std::string& sensor_class);
 
@@ -60,7 +77,7 @@ class PointWriter::Body {
   };
 
   Result<> read();
-  void take(const Point& point, const ByText<Target>* targets);
+  void take(const Point& point, const Targets* targets);
   void take_by_name(Value value, const Point& point, std::string_view key,
                     const std::shared_ptr<const Series>& series);
   void add(Value value, SensorId sensor, const Schema& schema, const Dataset& dataset);
@@ -127,19 +144,20 @@ Result<> PointWriter::Body::read() {
   return {};
 }
 
-void PointWriter::Body::take(const Point& point, const ByText<Target>* targets) {
+void PointWriter::Body::take(const Point& point, const Targets* targets) {
   std::shared_ptr<const Series> series;
+  std::size_t next = 0;
   for (const Point::Value& given : point.values) {
-    const Value value{.time = point.time.value_or(end_of_time),
-                      .line = static_cast<std::uint32_t>(parser_.line()),
-                      .field = given.field,
-                      .offset = given.offset};
-    if (targets != nullptr) {
-      if (const auto target = targets->find(given.key);
-          target != targets->end() && fits(value.field, target->second.schema->channels)) {
-        add(value, target->second.sensor, *target->second.schema, dataset_);
-        continue;
-      }
+    Value value{.time = point.time.value_or(end_of_time),
+                .line = static_cast<std::uint32_t>(parser_.line()),
+                .field = given.field,
+                .offset = given.offset};
+    if (const Target* target = targets != nullptr ? targets->find(given.key, next) : nullptr;
+        target != nullptr && fits(value.field, target->field)) {
+      value.sensor = raw(target->sensor);
+      value.padded_size = target->field.size;
+      values_.push_back(value);
+      continue;
     }
     if (!series) {
       Result<Series> parsed = parse_series(point.series);
@@ -198,9 +216,11 @@ Result<> PointWriter::Body::adopt_found() {
     writer_.target_count_ = 0;
   }
   for (const auto& [series, key, sensor] : found_) {
-    ByText<Target>& of_series = writer_.targets_[std::string(series)];
-    if (of_series.try_emplace(std::string(key), Target{sensor->id, sensor->schema}).second)
-      ++writer_.target_count_;
+    if (sensor->schema->channels.size() != 1) continue;
+    Targets& of_series = writer_.targets_[std::string(series)];
+    if (!of_series.places.try_emplace(std::string(key), of_series.in_order.size()).second) continue;
+    of_series.in_order.push_back({std::string(key), sensor->id, sensor->schema->layout[0]});
+    ++writer_.target_count_;
   }
   return {};
 }

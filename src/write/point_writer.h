@@ -50,8 +50,18 @@ class PointWriter {
   using ByText = boost::unordered_flat_map<std::string, T, Hash, std::equal_to<>>;
 
   struct Target {
+    std::string key;
     SensorId sensor{};
-    std::shared_ptr<const Schema> schema;
+    Field field;  // Of its one channel.
+  };
+
+  // One series' fields, in the order in which they first came. Lines mostly keep to that order.
+  struct Targets {
+    std::vector<Target> in_order;
+    ByText<std::uint32_t> places;
+
+    // `next` is the place that is tried first, and is left just past the one found.
+    const Target* find(std::string_view key, std::size_t& next) const;
   };
 
   std::shared_lock<std::shared_mutex> lock_to_read();
@@ -62,7 +72,7 @@ class PointWriter {
   std::shared_mutex mutex_;
   // The sensors that are taken on, by series and field as senders spell them. So a usual line is
   // neither unescaped nor sorted.
-  ByText<ByText<Target>> targets_;
+  ByText<Targets> targets_;
   std::size_t target_count_ = 0;
   std::size_t label_changes_ = 0;  // That the catalogue had when those were found.
 };

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <charconv>
+#include <random>
+
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "base/host.h"
@@ -49,6 +52,18 @@ TEST(LineProtocol, EachFieldIsASensorWithItsTagsSorted) {
       ElementsAre("1: bus,bay=2,kv=230/v -150 @7000000", "1: bus,bay=2,kv=230/n -3i @7000000",
                   "1: bus,bay=2,kv=230/u 4i @7000000", "1: bus,bay=2,kv=230/on true @7000000",
                   "1: bus,bay=2,kv=230/s <ok> @7000000"));
+}
+
+TEST(LineProtocol, ADecimalOfAnyLengthIsTheNearestDouble) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 100'000; ++round) {
+    std::string text = std::to_string(random() >> random() % 64);
+    text.insert(1 + random() % text.size(), random() % 4 == 0 ? "" : ".");
+    text.insert(0, std::array{"", "-", "00", "-0"}.at(random() % 4));
+    double nearest = 0;
+    std::from_chars(text.data(), text.data() + text.size(), nearest);
+    ASSERT_THAT(read_points("a v=" + text), ElementsAre(fmt::format("1: a/v {}", nearest))) << text;
+  }
 }
 
 TEST(LineProtocol, CommentsBlankLinesAndCarriageReturnsArePassed) {
