@@ -5,6 +5,7 @@
 #include "admin/timing.h"
 #include "client/conditions.h"
 #include "client/event_walk.h"
+#include "directory/health.h"
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
 #include "frontend/triggers/watcher.h"
@@ -73,6 +74,7 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
           {"tags", tags},
           {"derive", trigger.derive},
           {"classes", trigger.classes},
+          {"with_late", trigger.with_late},
           {"full", directory::is_full(trigger, dataset)},
           {"holds", holds},
           {"firings", firings},
@@ -171,6 +173,7 @@ Result<> add(const Options& options) {
   const ReadOptions read = TRY(options.read.parse());
   Trigger trigger{options.name, options.condition, read.derive, read.filter};
   trigger.classes = read.classes;
+  trigger.with_late = read.with_late;
   trigger.before = TRY(parse_limit("--before", options.before)).value_or(0s);
   trigger.after = TRY(parse_limit("--after", options.after)).value_or(0s);
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
@@ -190,6 +193,10 @@ Result<> add(const Options& options) {
     if (!tried && (down.empty() || !is_stall(tried.error()))) return fail(tried.error());
   }
   const ClusterStatus status = admin->status();
+  if (const auto own = status.find(directory_group);
+      trigger.with_late &&
+      (own == status.end() || level_reached(own->second) < FeatureLevel::release_0_10))
+    return fail(ErrorCode::unsafe, "--with-late needs release 0.10 on every node of the directory");
   trigger.noted_through = start_of(trigger, dataset, stable, status, down);
   TRY(admin->add_trigger({options.dataset, trigger}, up));
   if (!down.empty()) {
@@ -261,6 +268,8 @@ Action define(CLI::App& app) {
   add_list("--class", options->read.classes, "CLASS",
            "Watch only this class, and wait for no other");
   add_list("--derive", options->read.derive, "'NAME = EXPR'", "A channel for the condition to use");
+  adding.add_flag("--with-late", options->read.with_late,
+                  "Also check late records, such as a substation's backlog, when they come");
   CLI::App& listing =
       verbs.add("list", "List the triggers, or one's firings",
                 "freezeframe trigger list overcurrent", [options] { return list(*options); });

@@ -227,6 +227,7 @@ struct Trigger {
   std::vector<std::string> classes;  // As in `ReadOptions`.
   Duration looks_back{};             // What its condition needs before a record.
   std::vector<MissedSpan> missed;    // Oldest first.
+  bool with_late = false;            // It also checks the late records, as they are logged.
 };
 
 struct Firing {

@@ -75,19 +75,19 @@ EventHold* hold_for(const Trigger& trigger, Instant first, Instant last, Dataset
   return hold;
 }
 
-// Those past the trigger's progress that were not logged ahead of it.
-std::vector<Firing> unlogged(std::vector<Firing> firings, const Trigger& trigger,
+// Those past that instant which are not logged yet.
+std::vector<Firing> unlogged(std::vector<Firing> firings, Instant after, const Trigger& trigger,
                              const Dataset& dataset) {
   std::multiset<std::tuple<Instant, SensorId, std::string_view>> logged;
-  if (!dataset.classes.empty() || !trigger.filter.globs.empty()) {
+  // Only such triggers have firings that are logged apart from their progress.
+  if (!dataset.classes.empty() || !trigger.filter.globs.empty() || trigger.with_late) {
     for (const Firing& each : dataset.firings) {
-      if (each.trigger == trigger.id && each.stamp > trigger.noted_through)
+      if (each.trigger == trigger.id && each.stamp > after)
         logged.emplace(each.stamp, each.sensor, each.channel);
     }
   }
   std::erase_if(firings, [&](const Firing& each) {
-    return each.stamp <= trigger.noted_through ||
-           !logged.extract({each.stamp, each.sensor, each.channel}).empty();
+    return each.stamp <= after || !logged.extract({each.stamp, each.sensor, each.channel}).empty();
   });
   return firings;
 }
@@ -184,7 +184,8 @@ Result<Edits> trigger_edits(const Dataset& dataset, const DropTrigger& change) {
 Result<Edits> trigger_edits(const Dataset& dataset, const NoteFirings& change) {
   if (change.life != dataset.life) return Edits();
   const bool is_ahead = change.ahead_of != 0;
-  const std::uint32_t id = is_ahead ? change.ahead_of : change.trigger;
+  const bool is_late = change.late_of != 0;
+  const std::uint32_t id = is_late ? change.late_of : is_ahead ? change.ahead_of : change.trigger;
   if (id == 0) return progress_edits(dataset, change.progress);
   PutDataset put{static_cast<const DatasetHead&>(dataset)};
   const auto trigger = std::ranges::find(put.head.triggers, id, &Trigger::id);
@@ -193,12 +194,12 @@ Result<Edits> trigger_edits(const Dataset& dataset, const NoteFirings& change) {
   if (firings.empty() || firings.front().stamp <= beginning_of_time ||
       firings.front().stamp > last || last >= end_of_time)
     return fail(ErrorCode::invalid, "the firings are out of order");
-  const Instant noted = trigger->noted_through;
-  if (last <= noted) return Edits();
-  const std::vector<Firing> fresh = unlogged(firings, *trigger, dataset);
+  if ((is_late ? change.logged : last) <= trigger->noted_through) return Edits();
+  const Instant noted = is_late ? beginning_of_time : trigger->noted_through;
+  const std::vector<Firing> fresh = unlogged(firings, noted, *trigger, dataset);
   // An operator may have dropped their hold since.
   if (fresh.empty() && firings.back().stamp == last && change.progress.empty()) return Edits();
-  if (!is_ahead) trigger->noted_through = last;
+  if (!is_ahead && !is_late) trigger->noted_through = last;
   const auto first = std::ranges::upper_bound(firings, noted, {}, &Firing::stamp);
   EventHold* hold =
       hold_for(*trigger, first != firings.end() ? std::clamp(first->stamp, noted, last) : noted,

@@ -225,6 +225,9 @@ struct NoteFirings {
   // In place of `trigger`, for the firings of one class while another is yet to be checked. They
   // are no progress.
   std::uint32_t ahead_of = 0;
+  // Likewise for the firings of the late records that were logged up to `logged`.
+  std::uint32_t late_of = 0;
+  Instant logged;
 };
 
 // No sensor is placed in it any more. The caller moves its sensors out.

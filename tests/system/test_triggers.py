@@ -6,7 +6,8 @@ from pathlib import Path
 
 from harness import Cluster, eventually
 from triggering import add, await_firings, listed, pulse
-from usage import EXPIRED, MS, MakeCluster, Script, digest, nanos, place, rows, save, shifted
+from usage import (EXPIRED, MS, MakeCluster, Script, digest, nanos, place, record, rows, save,
+                   shifted, sleep_until, write)
 
 
 def test_a_span_outlives_the_retention_with_no_admin_at_hand(make_cluster: MakeCluster) -> None:
@@ -149,3 +150,32 @@ def test_a_firing_keeps_the_name_of_its_instant(trio: Cluster) -> None:
     trio("sensors", "a", "--rename", "b")
     await_firings(trio, [first, pulse(trio, "b")])
     assert [each["sensor"] for each in listed(trio)["firings"]] == ["a", "b"]
+
+
+def test_one_with_late_records_fires_once_for_a_fault_in_a_backlog(trio: Cluster) -> None:
+    def send_late(sensor: str, *values: tuple[int, int]) -> None:
+        """Each is a value, and how many milliseconds after the first record it was."""
+        answers = write(trio, *(record(sensor, value, time=shifted(first, after_ms * MS))
+                                for value, after_ms in values))
+        assert {each["status"] for each in answers} == {"late"}
+
+    def fired(trigger: int) -> list[tuple[str, int]]:
+        return [(each["sensor"], nanos(each["stamp"]) - nanos(first))
+                for each in trio.json("trigger", "list", "--json")["triggers"][trigger]["firings"]]
+
+    save(trio, "unwatched", 0)
+    first = save(trio, "a", 0)
+    add(trio, "abs(v) > 5", "10ms", "10ms", "--with-late", "--sensors", "a*")
+    trio("trigger", "add", "final", "--where", "v > 5", "--before", "0s", "--after", "0s")
+    sleep_until(first, 1)
+    send_late("unwatched", (9, 50))
+    send_late("a", (0, 100), (9, 200), (9, 300))
+    eventually(lambda: fired(0) == [("a", 200 * MS)])
+    trio.down()
+    trio.up()
+    send_late("a", (9, 400), (0, 500), (-9, 600), (0, 700))
+    last = ("a", nanos(pulse(trio)) - nanos(first))
+    eventually(lambda: last in fired(0) and fired(1) == [last])
+    eventually(lambda: fired(0) == [("a", 200 * MS), ("a", 600 * MS), last])
+    assert listed(trio)["with_late"]
+    assert nanos(listed(trio)["holds"][0]["from"]) == nanos(first) + 190 * MS

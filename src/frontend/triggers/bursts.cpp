@@ -5,7 +5,10 @@
 namespace freezeframe::triggers {
 
 void add_firing(const Event& event, const Trigger& trigger, Bursts& bursts) {
-  if (!event.begins || event.stamp <= trigger.noted_through) return;
+  if (event.begins && event.stamp > trigger.noted_through) add_to_bursts(event, trigger, bursts);
+}
+
+void add_to_bursts(const Event& event, const Trigger& trigger, Bursts& bursts) {
   if (bursts.empty() || event.stamp - bursts.back().last > trigger.before + trigger.after) {
     if (bursts.size() > 2 * directory::trigger_holds_max) return;  // The trigger is full by then.
     bursts.emplace_back();

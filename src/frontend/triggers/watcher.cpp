@@ -6,6 +6,7 @@
 #include "client/event_walk.h"
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
+#include "frontend/triggers/backlogs.h"
 #include "frontend/triggers/timing.h"
 #include "frontend/triggers/unfollowed.h"
 #include "runtime/clock.h"
@@ -143,6 +144,10 @@ Result<> Watcher::check_more(Instant stable) {
     return {};
   }
   const Uptime began = steady_now();
+  if (const Result<> late = check_backlogs(from, to); !late) {
+    stretch_ = {};
+    return meet(late.error(), stable);
+  }
   const Result<> read = walk_->read_to(to, [this](std::span<const Event> events) -> Result<> {
     for (const Event& event : events) add_firing(event, *logged_, bursts_);
     return {};
@@ -151,6 +156,22 @@ Result<> Watcher::check_more(Instant stable) {
   if (!read) return meet(read.error(), stable);
   is_behind_ = to < stable;
   lead_ = 0s;
+  return {};
+}
+
+// Before the walk goes on, so that one position is the progress of both.
+Result<> Watcher::check_backlogs(Instant from, Instant to) {
+  from = std::max(from, backlogs_through_);
+  if (!trigger_.with_late || from >= to) return {};
+  for (auto& burst : TRY(find_late_firings(*connection_->reader, trigger_, from, to))) {
+    TRY(connection_->admin->change(NoteFirings{.dataset = connection_->dataset,
+                                               .life = connection_->life,
+                                               .burst = std::move(burst),
+                                               .late_of = trigger_.id,
+                                               .logged = to}));
+    late_told_ = to;
+  }
+  backlogs_through_ = to;
   return {};
 }
 
@@ -230,7 +251,9 @@ Result<> Watcher::tell_progress() {
   auto urgency = last_told_ <= logged_->noted_through      ? by_retention
                  : directory::is_full(*logged_, *dataset_) ? soon
                                                            : now;
-  if (walk_->looks_back() > std::max(logged_->looks_back, logged_->before))
+  // Nor those of late records, once their hold is dropped.
+  if (walk_->looks_back() > std::max(logged_->looks_back, logged_->before) ||
+      late_told_ > logged_->noted_through)
     urgency = std::max(urgency, soon);
   if (has_passed_) urgency = now;
   const Duration looks_back = walk_->watches_any() ? walk_->looks_back() : logged_->looks_back;
@@ -247,7 +270,8 @@ Result<> Watcher::tell_progress() {
   if (steady_now() >= save_at_) {
     save_at_ = steady_now() + timing::save_every;
     // Without the file, a restart only checks more again.
-    const Instant told = std::max(std::min(last_told_, logged_->noted_through), Instant());
+    const Instant told =
+        std::max({std::min(last_told_, logged_->noted_through), late_told_, Instant()});
     std::ignore =
         replace_whole_file(file_, format_instant(walk_->position()) + " " + format_instant(told));
   }

@@ -63,6 +63,7 @@ class Watcher {
   Result<> fetch();
   void start_at(Instant position);
   Result<> check_more(Instant stable);
+  Result<> check_backlogs(Instant from, Instant to);
   Result<> meet(const Error& error, Instant stable);
   Result<> pass_expired(Instant stable);
   Result<bool> is_kept(Instant at);
@@ -88,7 +89,9 @@ class Watcher {
   Bursts bursts_;
   std::vector<Hold> missed_;
   bool has_passed_ = false;
-  Instant last_told_ = beginning_of_time;  // Firing.
+  Instant last_told_ = beginning_of_time;         // Firing.
+  Instant backlogs_through_ = beginning_of_time;  // Of logging.
+  Instant late_told_ = beginning_of_time;         // That, when it last told a firing.
   Uptime tell_at_ = long_ago;
   Uptime save_at_ = long_ago;
   Instant moved_to_ = beginning_of_time;  // By the last turn that went well, and moved on.
