@@ -18,6 +18,10 @@ Late records use the same clock as final ones: after the final records up to T, 
 
 The query is a new `Want`, and not only a new field. Release 0.8.0 would ignore a field, and give every entry again. It takes an unknown `Want` for a notice, whose answer the reader refuses.
 
+## A share of its own
+
+A node serves further pages of scans sixteen times as often as first ones, and a feed's spans are short, so nearly all its pages are first ones. Beside a rush of analysts it would have got almost nothing. So feeds have a queue of their own, which takes turns with that of all other scans. A lane of their own would have let them take a core from live work.
+
 ## Not done
 
-A feed has no share of its own under load, and does not hold the retention.
+A feed does not hold the retention.

@@ -15,6 +15,16 @@ std::string name(const StoreChecker::Subject& subject, std::string_view what, In
                      show(at));
 }
 
+using Counts =
+    std::map<std::pair<SensorId, std::uint32_t>, std::uint64_t>;  // By sensor and window.
+
+std::string list(const Counts& counts) {
+  std::string text;
+  for (const auto& [cell, count] : counts)
+    text += fmt::format(" {}/{}:{}", raw(cell.first), cell.second, count);
+  return text;
+}
+
 }  // namespace
 
 Instant StoreChecker::draw_instant(Instant limit) {
@@ -131,24 +141,33 @@ void StoreChecker::check_summary(const Subject& subject, Instant by) {
   const Instant to = std::chrono::floor<std::chrono::milliseconds>(by);
   const auto points = static_cast<std::uint32_t>(1 + world_.random().below(5));
   const Duration window = 1ms * static_cast<int>(1 + world_.random().below(300));
-  const SummaryQuery query{to - points * window, to, points};
+  SummaryQuery query{to - points * window, to, points};
+  check_summary(subject, query);
+  query.revision = subject.last_revision;
+  if (query.revision) check_summary(subject, query);
+}
+
+// Late records may be refused, as where a file has added rows or a replica has lacked some.
+void StoreChecker::check_summary(const Subject& subject, const SummaryQuery& query) {
+  const Instant to = query.to;
   const std::optional<Duration> kept = subject.checker->latest().settings.rollup_retention;
   subject.history->query(query, [=, this](const Result<QueryAnswer>& answer) {
-    const std::string what = name(subject, "summary", to);
-    REQUIRE(answer || kept || answer.error().code != ErrorCode::expired, "P3: {} lacks its rollups",
-            what);
+    const std::string what = name(subject, "summary", to) + show(query.revision);
+    REQUIRE(answer || kept || query.revision || answer.error().code != ErrorCode::expired,
+            "P3: {} lacks its rollups", what);
     if (!answer) return;
-    std::map<std::pair<SensorId, std::uint32_t>, std::uint64_t> given;
-    auto wanted = given;
+    Counts given;
+    Counts wanted;
     for (const SensorSummary& each : std::get<SummaryAnswer>(answer->body).sensors) {
       for (std::size_t i = 0; i < each.windows.size(); ++i)
         given[{each.sensor, each.windows[i]}] =
             each.bad[i] + each.cells[i * each.layout.size()].count;
     }
-    const Records records = truth_.range(subject.group, query.from, to, {});
+    const Records records = truth_.range(subject.group, query.from, to, {}, query.revision);
     for (std::size_t row = 0; row < records.size(); ++row)
       ++wanted[{records.sensor[row], query.window_of(records.stamp[row])}];
-    REQUIRE(given == wanted, "P3/P4: {} counts other records", what);
+    REQUIRE(given == wanted, "P3/P4: {} counts other records:{} for{}", what, list(given),
+            list(wanted));
   });
 }
 

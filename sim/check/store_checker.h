@@ -39,6 +39,7 @@ class StoreChecker {
   void check_range(const Subject& subject, const RangeQuery& query, const Records& so_far,
                    const Action& passed);
   void check_summary(const Subject& subject, Instant by);
+  void check_summary(const Subject& subject, const SummaryQuery& query);
   void check_digest(const Subject& subject, Instant at, const Action& passed);
 
   World& world_;

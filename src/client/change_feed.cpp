@@ -144,6 +144,8 @@ class ChangeFeed::Impl {
   }
   bool is_at_end() const { return cursor_.through >= end_ && !owes_late(); }
   Result<Step> take_step();
+  Result<> read_range(Instant from, Instant to, const ReadOptions& options,
+                      const std::function<Result<>(const Records&)>& each);
   Result<Step> read_final(Instant to);
   Result<Step> read_late();
   Result<ChangeBatch> batch_of(Step step);
@@ -258,6 +260,14 @@ Result<ChangeFeed::Impl::Step> ChangeFeed::Impl::take_step() {
   return read_final(limit - span_ > cursor_.through ? cursor_.through + span_ : limit);
 }
 
+Result<> ChangeFeed::Impl::read_range(Instant from, Instant to, const ReadOptions& options,
+                                      const std::function<Result<>(const Records&)>& each) {
+  RangeQuery query = TRY(reads_.cover(to, options)).range(from, to);
+  query.is_of_a_feed = true;
+  return reads_.read_range(std::move(query), options,
+                           [&](const Records& page) { return reads_.show(page, options, each); });
+}
+
 Result<ChangeFeed::Impl::Step> ChangeFeed::Impl::read_final(Instant to) {
   const Instant from = cursor_.through;
   ReadOptions options = options_.read;
@@ -273,7 +283,7 @@ Result<ChangeFeed::Impl::Step> ChangeFeed::Impl::read_final(Instant to) {
     std::erase_if(*options.sensors, [&](SensorId id) { return raw(id) % count != number; });
   }
   if (choice && (!options.sensors || !options.sensors->empty()))
-    TRY(found.end(reader_.range(from, to, options, std::bind_front(&Gathering::add, &found))));
+    TRY(found.end(read_range(from, to, options, std::bind_front(&Gathering::add, &found))));
 
   Step step{std::move(found.records), cursor_, to};
   // An earlier run's batch may have ended past this span.

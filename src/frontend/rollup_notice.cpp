@@ -22,7 +22,7 @@ Result<std::vector<std::string>> names_with_values_left_out(Reader& reader, Inst
                                                             Instant to,
                                                             const ReadOptions& options) {
   const auto dataset = reader.dataset();
-  // Rollups answer for no derived channel or late record.
+  // Rollups answer for no derived channel, and such old ones for no late record.
   if (!dataset->rollup || !options.derive.empty() || options.with_late || options.revision ||
       (!dataset->archive && from > beginning_of_time &&
        wall_now() - from < dataset->least_retention))

@@ -77,9 +77,16 @@ struct Rollups {
   Spans held;  // Before the horizon.
   // Those before this may be of 0.7.0, which left out the good values of a partly bad record.
   Instant whole_from = end_of_time;
+  // The entries of the late log with later base times are rolled up too, as they fall due.
+  Instant late_from = end_of_time;
 
   Spans kept() const { return either(held, {{horizon, end_of_time}}); }
   Spans coarse() const { return common(covered, {{beginning_of_time, whole_from}}); }
+
+  // Such an entry may be in any later file, so none of those may be missing.
+  bool has_late_after(Instant from) const {
+    return late_from <= from && without({{from, through}}, covered).empty();
+  }
 };
 
 struct Base {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace freezeframe {
 namespace {
 
@@ -10,6 +12,12 @@ bool is_within(Instant at, const Hold& lost) { return lost.from < at && at <= lo
 bool touches(const Query& query, const Hold& lost) {
   const auto* picture = std::get_if<PictureQuery>(&query);
   if (std::holds_alternative<LateQuery>(query) || (picture != nullptr && picture->last_only))
+    return false;
+  const auto covers_it = [&](const Hold& span) {
+    return span.from <= lost.from && lost.to <= span.to;
+  };
+  if (const auto* left_out = left_out_of(query);
+      left_out && std::ranges::any_of(*left_out, covers_it))
     return false;
   // The asker's earlier picture may have rows that this group now lacks.
   if (picture != nullptr && picture->since && is_within(*picture->since, lost)) return true;

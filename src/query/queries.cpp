@@ -108,9 +108,11 @@ void Queries::run(Priority priority, Sources sources, Work work, Again again, Do
     return done(std::move(result));
   }
   const bool urgent = priority == Priority::urgent || paced;
-  Line& line = lookup ? lookups_ : paced ? paced_ : urgent ? urgent_ : scans_;
-  if ((urgent
-           ? line.started
+  const bool feeds = priority == Priority::feed;
+  Line& line = lookup ? lookups_ : paced ? paced_ : urgent ? urgent_ : feeds ? feeds_ : scans_;
+  if ((urgent ? line.started
+       : feeds
+           ? line.queued.size()
            : lookups_.queued.size() + scans_.queued.size() + scans_.continued.size()) >= jobs_max)
     return done(too_many());
   start(line, priority, std::move(sources), std::move(work), std::move(again), std::move(done));
@@ -123,7 +125,7 @@ void Queries::start(Line& line, Priority priority, Sources sources, Work work, A
   const std::shared_ptr<TierAccess> tier = sources.tree.folder().tier;
   std::function<void()> run_with_tier;
   if (tier) {
-    run_with_tier = [=, this, &next = &line == &scans_ ? tier_scans_ : tier_lookups_] {
+    run_with_tier = [=, this, &next = line.lane == Lane::scan ? tier_scans_ : tier_lookups_] {
       if (next.started + next.queued.size() + next.continued.size() >= jobs_max)
         return done(too_many());
       start(next, priority, sources, work, again, done);
@@ -201,8 +203,12 @@ void Queries::Line::start_jobs() {
 
 // Late records that are in the log may all be in memory too.
 Queries::Priority Queries::priority_of(const Query& query, const Sources& sources) const {
-  if (const auto* range = std::get_if<RangeQuery>(&query); range != nullptr && range->after)
-    return Priority::continued;
+  const auto* range = std::get_if<RangeQuery>(&query);
+  const auto* late = std::get_if<LateQuery>(&query);
+  if ((range != nullptr && range->is_of_a_feed) ||
+      (late != nullptr && late->want == LateQuery::Want::logged_entries))
+    return Priority::feed;
+  if (range != nullptr && range->after) return Priority::continued;
   if (!is_of_an_instant(query)) return Priority::ordinary;
   const auto* picture = std::get_if<PictureQuery>(&query);
   if (picture != nullptr && picture->last_only) return Priority::lookup;
@@ -333,7 +339,7 @@ Result<Sources> Queries::gather(const SummaryQuery& query) const {
   const Rollups& rollups = store_.base->rollups;
   const Instant rolled_to = std::min(query.to, rollups.through);
   const auto has_start = [&](Hold span) { return span.from <= query.from && rolled_to <= span.to; };
-  if (query.revision || query.from >= rolled_to ||
+  if ((query.revision && !rollups.has_late_after(query.from)) || query.from >= rolled_to ||
       std::ranges::none_of(rollups.covered, has_start)) {
     TRY(check_kept(query.from, query.to));
   } else if (rolled_to < query.to) {
@@ -360,8 +366,34 @@ std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
   return moves;
 }
 
+// A page ends where a lost span begins, and the next one is that span, with no record.
+void Queries::query_around_losses(const RangeQuery& whole, Done<QueryAnswer> done, bool urgent) {
+  RangeQuery page = whole;
+  page.left_out.clear();
+  const Instant start = start_of(whole);
+  const auto lost = std::ranges::upper_bound(whole.left_out, start, {}, &Hold::to);
+  if (lost != whole.left_out.end())
+    page.to = std::min(whole.to, start < lost->from ? lost->from : lost->to);
+  const bool is_lost = lost != whole.left_out.end() && start >= lost->from;
+  auto finish = [moves = moves_for(whole), end = page.to, is_last = page.to == whole.to,
+                 done = std::move(done)](Result<QueryAnswer> answer) {
+    if (!answer) return done(std::move(answer));
+    answer->moves = moves;
+    std::optional<RangePosition>& next = std::get<RangeAnswer>(answer->body).next;
+    if (!next && !is_last) next = position_through(end);
+    done(std::move(answer));
+  };
+  if (is_lost) {
+    page.from = page.to;
+    page.after.reset();
+  }
+  query(std::move(page), std::move(finish), urgent);
+}
+
 void Queries::query(Query query, Done<QueryAnswer> done, bool urgent) {
   if (Result<> safe = make_safe(query); !safe) return done(fail(safe.error()));
+  if (const auto* range = std::get_if<RangeQuery>(&query); range && !range->left_out.empty())
+    return query_around_losses(*range, std::move(done), urgent);
   if (late_want_of(query) == LateQuery::Want::revision) {
     const Instant revision = store_.last_logged(std::get<LateQuery>(query).range.to);
     return done(QueryAnswer{.moves = moves_for(query), .revision = revision});

@@ -37,7 +37,8 @@ class Queries {
   // runs on the machine's thread.
   // A `large` lookup would hold that thread up even if all were in memory.
   // A further page of a range is `continued`.
-  enum class Priority { ordinary, continued, lookup, large, urgent, paced };
+  // A page of a `feed` has a line of its own, which takes turns with that of the other scans.
+  enum class Priority { ordinary, continued, feed, lookup, large, urgent, paced };
 
   // The jobs of one lane.
   struct Line {
@@ -70,6 +71,7 @@ class Queries {
   template <class T, class Search>
   void search_keys(KeySought sought, Search search, Done<T> done);
 
+  void query_around_losses(const RangeQuery& whole, Done<QueryAnswer> done, bool urgent);
   Priority priority_of(const Query& query, const Sources& sources) const;
   bool is_far_ahead(const Query& query) const;
 
@@ -90,6 +92,7 @@ class Queries {
   Line lookups_{Lane::lookup};
   Line urgent_{Lane::query};
   Line scans_{Lane::scan};
+  Line feeds_{Lane::scan};
   Line paced_{Lane::keys};
   Line tier_lookups_{Lane::tier_lookup};
   Line tier_scans_{Lane::tier_scan};

@@ -5,6 +5,7 @@
 #include "base/fail.h"
 #include "base/overloaded.h"
 #include "history/reading/page.h"
+#include "log/spans.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -80,6 +81,10 @@ Result<> make_safe(Query& query) {
   }
   TRY(check_thresholds(selection_of(std::as_const(query)), channels_of(query)));
   TRY(check_rivals(query));
+  if (std::vector<Hold>* lost = left_out_of(query)) {
+    for (Hold& span : *lost) TRY(clamp_span(span));
+    *lost = merged(std::move(*lost));
+  }
   return std::visit(Overloaded{[&](RangeQuery& range) { return clamp_range(range); },
                                [&](LateQuery& late) -> Result<> {
                                  late.range.revision.reset();

@@ -4,9 +4,11 @@
 
 #include "history/late/late_log.h"
 #include "history/reading/totals_view.h"
+#include "history/upkeep/late_rollups.h"
 #include "query/answers.h"
 #include "query/summary_grid.h"
 #include "query/summary_parts.h"
+#include "wire/amendment_keys.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -31,6 +33,22 @@ void for_each_stretch(const Records& records, Visit visit) {
   }
 }
 
+tl::unexpected<Error> has_rows_of_a_file(SensorId sensor) {
+  return fail(ErrorCode::expired,
+              "some of that span has only rollups, and they cannot tell which late records of "
+              "sensor {} count: a file has added rows to it, or a rollup was damaged. Read without "
+              "late records, or leave that sensor out",
+              raw(sensor));
+}
+
+tl::unexpected<Error> cannot_split(SensorId sensor, const LateRollup& row) {
+  if (!row.is_exact) return has_rows_of_a_file(sensor);
+  return fail(ErrorCode::expired,
+              "only rollups are kept there, and one of sensor {} has late records from both before "
+              "and after that revision. Give a revision from @{} on",
+              raw(sensor), row.logged.greatest.time_since_epoch().count());
+}
+
 // The channels that a summary must decode: those that it gives, and their quality words.
 ChannelPlan with_quality_words(ChannelPlan plan) {
   for (ChannelRun& run : plan) {
@@ -53,31 +71,41 @@ class Summarizer {
         query_(query),
         first_window_(first),
         windows_(last - first),
-        start_(query.edge(first)),
-        to_(query.edge(last)),
-        from_(tree.base().keeps(query.from, query.to)
-                  ? start_
-                  : std::clamp(tree.base().rollups.through, start_, to_)),
+        uses_rollups_(!tree.base().keeps(query.from, query.to)),
         candidates_(query.sensors ? *query.sensors : stored),
         decoded_(with_quality_words(query.channels)) {}
 
   Result<SummaryAnswer> run(const Sources& sources) {
-    for (const FileRef& root : tree_.base().rollups.roots) {
-      if (start_ < from_) TRY(add_rollups(root, candidates_));
+    Instant start = query_.edge(first_window_);
+    const Instant end = query_.edge(first_window_ + windows_);
+    for (const Hold& lost : query_.left_out) {
+      TRY(add_span(sources, start, std::min(lost.from, end)));
+      start = std::max(start, lost.to);
     }
-    if (from_ == to_) return finish();
-    for (const FileRef& root : tree_.base().roots) TRY(add_file(root, candidates_));
-    const Instant after = std::max(from_, tree_.base().at());
-    BatchReader reader;
-    for (const BatchRef& batch : sources.batches) {
-      if (!batch.stamps.meets(after, to_)) continue;
-      TRY(add_records(*TRY(reader.read_saved(batch, query_.sensors)), after));
-    }
-    if (query_.revision) TRY(add_late(LateLog(sources, tree_, reader)));
+    TRY(add_span(sources, start, end));
     return finish();
   }
 
  private:
+  Result<> add_span(const Sources& sources, Instant start, Instant end) {
+    if (start >= end) return {};
+    std::tie(start_, to_) = std::pair(start, end);
+    from_ = uses_rollups_ ? std::clamp(tree_.base().rollups.through, start_, to_) : start_;
+    for (const FileRef& root : tree_.base().rollups.roots) {
+      if (start_ < from_) TRY(add_rollups(root, candidates_));
+    }
+    BatchReader reader;
+    if (query_.revision && start_ < from_) TRY(add_expired_late(LateLog(sources, tree_, reader)));
+    if (from_ == to_) return {};
+    for (const FileRef& root : tree_.base().roots) TRY(add_file(root, candidates_));
+    const Instant after = std::max(from_, tree_.base().at());
+    for (const BatchRef& batch : sources.batches) {
+      if (!batch.stamps.meets(after, to_)) continue;
+      TRY(add_records(*TRY(reader.read_saved(batch, query_.sensors)), after));
+    }
+    return query_.revision ? add_late(LateLog(sources, tree_, reader)) : Result<>();
+  }
+
   Result<> add_rollups(const FileRef& ref, const std::vector<SensorId>& sensors) {
     if (ref.to <= start_ || ref.from >= from_) return {};
     std::vector<FileRef> children;
@@ -105,11 +133,86 @@ class Summarizer {
     return added;
   }
 
+  // The late records whose base times only rollups stand for. Some have yet to be rolled up.
+  Result<> add_expired_late(LateLog log) {
+    const Rollups& rollups = tree_.base().rollups;
+    for (const FileRef& root : rollups.roots) TRY(add_late_rollups(root, query_.sensors));
+    const LateLog::Scan scan{.after = start_,
+                             .through = from_,
+                             .sensors = query_.sensors,
+                             .revision = query_.revision,
+                             .logged_after = rollups.through};
+    return log.scan(scan, [this](const LateEntries& entries, auto rows) {
+      return add_entries(entries, rows, start_);
+    });
+  }
+
+  // None of them has been rolled up, but each may repeat one that has.
+  Result<> add_entries(const LateEntries& entries, std::span<const std::uint32_t> rows,
+                       Instant after) {
+    for (const std::uint32_t row : rows) {
+      const Key key = position_of(entries.records, row).key;
+      // The record that it has given way to may have expired.
+      if (is_amendment(key) && (after < from_ || is_unjudged(key.sensor)))
+        return has_rows_of_a_file(key.sensor);
+    }
+    std::vector<std::uint32_t> firsts;
+    if (uses_rollups_) rows = firsts = TRY(rolled_up_.without_repeats(entries, rows));
+    if (rows.size() == entries.size()) return add_records(entries.records, after);
+    return add_records(entries.only(rows).records, after);
+  }
+
+  bool is_unjudged(SensorId sensor) const {
+    const auto sensor_of = [](const GivenWay& rows) { return rows.first.key.sensor; };
+    const auto found = std::ranges::lower_bound(query_.given_way, sensor, {}, sensor_of);
+    return found != query_.given_way.end() && sensor_of(*found) == sensor && found->is_unknown;
+  }
+
+  // A sensor may have only late records, so it need not be among the candidates.
+  Result<> add_late_rollups(const FileRef& ref, const Selection& sensors) {
+    if (ref.to <= start_) return {};
+    std::vector<FileRef> children;
+    std::map<Instant, std::vector<SensorId>> deeper;  // By the end of a child.
+    Result<> added;                                   // No fault of the file's.
+    TRY(tree_.open(ref, [&](TreeFile& file) -> Result<> {
+      children = file.contents().children;
+      for (const SensorId sensor : sensors_with_late_rollups(file)) {
+        if (!added || !wants(sensor) || !selects(sensors, sensor)) continue;
+        const std::vector<LateRollup> rows = TRY(read_late_rollups(file, sensor));
+        for (const LateRollup& row : rows) {
+          if (!added || row.totals.to <= start_ || row.totals.from >= from_ ||
+              row.logged.least > *query_.revision)
+            continue;
+          const bool is_whole = row.is_exact && row.logged.greatest <= *query_.revision;
+          if (!children.empty() && !(is_whole && is_in_one_window(row.totals))) {
+            deeper[row.file.to].push_back(sensor);
+          } else if (!meets_a_lost_span(row.totals)) {
+            added = is_whole ? add_rollup(sensor, row.totals) : cannot_split(sensor, row);
+          }
+        }
+      }
+      return {};
+    }));
+    for (const FileRef& child : children) {
+      if (added && deeper.contains(child.to)) added = add_late_rollups(child, deeper[child.to]);
+    }
+    return added;
+  }
+
   bool is_in_one_window(const RollupRow& row) const {
-    return row.to <= from_ && row.from >= query_.edge(query_.window_of(row.to));
+    return row.from >= start_ && row.to <= from_ &&
+           row.from >= query_.edge(query_.window_of(row.to));
+  }
+
+  // A step cannot be split, so the gap grows to whole steps.
+  bool meets_a_lost_span(const RollupRow& row) const {
+    return std::ranges::any_of(query_.left_out, [&](const Hold& lost) {
+      return lost.from < row.to && row.from < lost.to;
+    });
   }
 
   Result<> add_rollup(SensorId sensor, const RollupRow& row) {
+    if (meets_a_lost_span(row)) return {};
     if (!is_in_one_window(row)) {
       return fail(
           ErrorCode::expired,
@@ -146,8 +249,7 @@ class Summarizer {
     std::erase_if(*sensors, [this](SensorId sensor) { return !wants(sensor); });
     return log.scan({from_, to_, sensors, query_.revision},
                     [this](const LateEntries& entries, std::span<const std::uint32_t> rows) {
-                      if (rows.size() == entries.size()) return add_records(entries.records, from_);
-                      return add_records(entries.only(rows).records, from_);
+                      return add_entries(entries, rows, from_);
                     });
   }
 
@@ -370,9 +472,12 @@ class Summarizer {
   const SummaryQuery& query_;
   const std::uint32_t first_window_;
   const std::uint32_t windows_;
-  const Instant start_;
-  const Instant to_;
-  const Instant from_;  // Rollups stand for the records up to here.
+  const bool uses_rollups_;
+  // The part of its windows that it is adding up:
+  Instant start_;
+  Instant to_;
+  Instant from_;  // Rollups stand for the records up to here.
+  RolledUpKeys rolled_up_{tree_};
   const std::vector<SensorId>& candidates_;
   const ChannelPlan decoded_;
   std::map<SensorId, Grid> grids_;

@@ -47,6 +47,7 @@ class Search : public std::enable_shared_from_this<Search> {
         at_(instant_needed(query)),
         revision_(revision_of(query)),
         terms_(terms),
+        is_of_a_summary_(std::holds_alternative<SummaryQuery>(query)),
         done_(std::move(done)) {}
 
   // A row that gives way may uncover another, so those sensors' picture is taken again.
@@ -65,9 +66,10 @@ class Search : public std::enable_shared_from_this<Search> {
   }
 
   void in_span(Instant from, std::vector<SensorId> sensors) {
+    sensors_ = std::move(sensors);
     const RangeQuery rows{.from = from,
                           .to = at_,
-                          .sensors = std::move(sensors),
+                          .sensors = sensors_,
                           .revision = revision_,
                           .file_rows_only = true};
     scan_ = Scan::start(gatherer_, rows, [terms = terms_] { return terms; });
@@ -78,7 +80,7 @@ class Search : public std::enable_shared_from_this<Search> {
   void take_page() {
     const Result<Scan::Step> step =
         scan_->next(page_, [self = shared_from_this()] { self->take_page(); });
-    if (!step) return done_(fail(step.error()));
+    if (!step) return give_up(step.error());
     if (*step == Scan::Step::waiting) return;
     if (*step == Scan::Step::done) return finish();
     // A rival may expire while it is sought, but only with the span, which a read then finds.
@@ -102,7 +104,7 @@ class Search : public std::enable_shared_from_this<Search> {
                      [self = shared_from_this(), rows = std::move(rows),
                       then = std::move(then)](const Result<Parts>& parts) {
                        const auto noted = parts ? self->note(rows, *parts) : fail(parts.error());
-                       noted ? then(*noted) : self->done_(fail(noted.error()));
+                       noted ? then(*noted) : self->give_up(noted.error());
                      });
   }
 
@@ -142,12 +144,25 @@ class Search : public std::enable_shared_from_this<Search> {
     return runs;
   }
 
+  // Rollups may still answer, and few sensors have any rows.
+  void give_up(const Error& error) {
+    if (!is_of_a_summary_ || error.code != ErrorCode::expired) return done_(fail(error));
+    std::vector<GivenWay> unknown;
+    for (const SensorId sensor : sensors_) {
+      const RangePosition none{{beginning_of_time}, {sensor}};
+      unknown.push_back({none, none, true});
+    }
+    done_(std::move(unknown));
+  }
+
   void finish() { done_(must_read_again_ || !runs_.empty() ? sorted_runs() : RowsGivenWay()); }
 
   Gatherer& gatherer_;
   const Instant at_;
   const Revision revision_;
   const ReadTerms terms_;
+  const bool is_of_a_summary_;
+  std::vector<SensorId> sensors_;  // Of a span.
   const Done done_;
   std::shared_ptr<Scan> scan_;
   Scan::Page page_;

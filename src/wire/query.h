@@ -62,6 +62,9 @@ struct FileRow {
 struct GivenWay {
   RangePosition first;
   RangePosition last;
+  // In place of those: nobody can tell which of the sensor's have, since part of the span is past
+  // the retention. A summary that would have any is refused.
+  bool is_unknown = false;
 };
 
 // The order of a query's list of them.
@@ -105,7 +108,9 @@ struct RangeQuery {
   bool lists_expired = false;
   // Unless this is zero, the answer may have about so many bytes of runs in place of records.
   std::uint32_t run_bytes_max = 0;
-  bool is_piece = false;  // The reader's span goes on past `to`.
+  bool is_piece = false;       // The reader's span goes on past `to`.
+  std::vector<Hold> left_out;  // Lost spans that it passes over, each as (from, to]. Rising.
+  bool is_of_a_feed = false;   // It does not queue behind other reads of history.
 };
 
 struct DigestQuery {
@@ -148,7 +153,8 @@ struct SummaryQuery {
   Revision revision;
   ChannelPlan channels;
   std::vector<GivenWay> given_way;
-  bool takes_parts = false;  // Of the answer.
+  bool takes_parts = false;    // Of the answer.
+  std::vector<Hold> left_out;  // As in a RangeQuery.
 
   // Window i is (edge(i), edge(i + 1)]. Lengths differ by a nanosecond at most.
   Instant edge(std::uint32_t window) const;
@@ -176,6 +182,14 @@ auto given_way_of(MaybeConstQuery& query) -> decltype(&std::get<PictureQuery>(qu
   if (auto* picture = std::get_if<PictureQuery>(&query)) return &picture->given_way;
   if (auto* range = std::get_if<RangeQuery>(&query)) return &range->given_way;
   if (auto* summary = std::get_if<SummaryQuery>(&query)) return &summary->given_way;
+  return nullptr;
+}
+
+// Null for a kind of query that has none.
+template <class MaybeConstQuery>
+auto left_out_of(MaybeConstQuery& query) -> decltype(&std::get<RangeQuery>(query).left_out) {
+  if (auto* range = std::get_if<RangeQuery>(&query)) return &range->left_out;
+  if (auto* summary = std::get_if<SummaryQuery>(&query)) return &summary->left_out;
   return nullptr;
 }
 

@@ -1,8 +1,11 @@
 """Summaries that outlive their records, on a running cluster and in what it leaves behind."""
 
+import json
+
 from harness import Cluster, eventually
 from tiers import Site, await_cut, site
-from usage import EXPIRED, MS, SECOND, digests, nanos, now, save
+from usage import (EXPIRED, MS, SECOND, digests, nanos, now, place, record, save,
+                   sleep_until, verdict)
 
 __all__ = ["site"]
 
@@ -26,7 +29,7 @@ def test_a_summary_outlives_its_records_and_its_cluster(site: Site) -> None:
         assert cluster(*read, "--replica", replica).stdout == before
     inside = f"@{(nanos(stamps[0]) - 1) | 1}"
     assert "on their grid" in cluster("summary", inside, span[1], expect=4).stderr
-    cluster(*read, "--with-late", expect=4)
+    assert cluster(*read, "--with-late").stdout == before
 
     # A backup must be quicker than the retention.
     cluster("dataset", "set", "live", "--retention", "1h")
@@ -81,3 +84,36 @@ def test_a_refused_rollup_leaves_no_class(trio: Cluster) -> None:
         assert trio("dataset", "set", "live", "--class", "slow", "--lateness", "2s", "--rollup",
                     step, expect=None).returncode != 0
     assert trio("dataset", "list").stdout == before
+
+
+def test_rollups_keep_late_records_but_not_a_files_rows(cluster: Cluster) -> None:
+    def count(sensor: str, *args: object) -> int:
+        """Or minus the exit code of its refusal."""
+        done = cluster("summary", f"@{start}", f"@{start + SECOND}", "--points", 1, "--json",
+                    "--sensors", sensor, "--wait", "60s", *args, expect=None)
+        lines = done.stdout.splitlines()
+        return -done.returncode or sum(json.loads(each)["count"] for each in lines)
+
+    def write_late(offset_ms: int) -> str:
+        """Returns once the record itself has expired. Gives a revision that has it."""
+        assert verdict(cluster, record("a", time=f"@{start + offset_ms * MS}")) == "late"
+        revision = now(0.2)
+        assert count("a", "--with-late") == count("a", "--revision", revision)
+        cluster("dataset", "set", "live", "--retention", "1s", "--yes")
+        eventually(lambda: digests(cluster, revision) == [EXPIRED] * 3)
+        return revision
+
+    cluster("dataset", "set", "live", "--rollup", "10ms")
+    place(cluster, "a", 0)
+    start = nanos(save(cluster, "a")) // (10 * MS) * 10 * MS - 500 * MS
+    save(cluster, "amended")
+    sleep_until(f"@{start + SECOND}")
+    (rows := cluster.dir / "amended.csv").write_text(f"time,v\n{start + 100 * MS},1\n")
+    cluster("import", rows, "--amend", "live")
+    first = write_late(200)
+    place(cluster, "a", 1)
+    write_late(300)  # Its own step was rolled up long before.
+    for replica in range(3):
+        assert count("a", "--with-late", "--replica", replica) == 3
+    assert (count("a"), count("a", "--revision", first)) == (1, 2)
+    assert count("amended", "--with-late") == -4

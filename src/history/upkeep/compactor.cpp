@@ -32,6 +32,7 @@ void Compactor::configure(const Config& config) {
   is_live_ = settings.kind == DatasetKind::live;
   format_ = config.level >= FeatureLevel::release_0_9 ? BlockFormat::second : BlockFormat::first;
   has_revisions_ = config.has_side_streams();
+  rolls_up_late_ = has_revisions_ && config.level >= FeatureLevel::release_0_10;
   retention_.set(settings);
   retention_.note_absences(config);
   const bool will_rewrite = !retention_.is_brief() || shape_.rewrites_all;
@@ -82,9 +83,9 @@ std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
   const Instant stable = std::max(store_.below_frontier(), base.at());
   const Instant horizon = std::min(retention_.rollup_expiry(stable), base.rollups.through);
   const auto step = [&](Duration every, Instant through) {
-    return BaseStep{
-        base.at(), false, base.horizon,
-        RollupStep{every, through, horizon, false, retention_.held_rollups(), rollup_reach_}};
+    return BaseStep{base.at(), false, base.horizon,
+                    RollupStep{every, through, horizon, false, retention_.held_rollups(),
+                               rollup_reach_, rolls_up_late_, awaits_files_}};
   };
   if (retention_.rollup_expiry(stable) == end_of_time && base.rollups.through > beginning_of_time)
     return BaseStep{base.at(), false, base.horizon,

@@ -21,6 +21,9 @@ class Compactor {
   // Returns whether there is nothing to do for now.
   bool start_next(bool thorough, std::uint64_t free_bytes);
 
+  // E7. The base lists files that have yet to be fetched.
+  void set_awaits_files(bool awaits) { awaits_files_ = awaits; }
+
   // A peer can adopt only a base that is not beneath its own. A quiet group's may never get there
   // by itself, so this raises it to the present frontier.
   void raise_for_a_peer() { wanted_by_peer_ = store_.below_frontier(); }
@@ -91,6 +94,8 @@ class Compactor {
   std::vector<Instant> closed_seals_;       // Of the config's closed streams, in order.
   bool configured_ = false;
   bool has_revisions_ = false;
+  bool rolls_up_late_ = false;
+  bool awaits_files_ = false;
   Instant revision_wanted_ = end_of_time;
   std::uint64_t began_under_ = 0;
   std::uint64_t free_bytes_ = UINT64_MAX;

@@ -170,6 +170,41 @@ PartlyBad& RollupRow::part_for(const BadWords& words) {
   return part;
 }
 
+void RollupRow::add(const Record& record) {
+  const auto for_each_value = [&](auto visit) {
+    const std::uint8_t* value = record.values.data();
+    for (std::size_t i = 0; i < layout->size(); value += (*layout)[i++].size) visit(i, value);
+  };
+  std::vector<RollupCell>* into = &cells;
+  if ((record.flags & flag::bad_data) != 0) {
+    ++bad;
+    BadWords words;
+    for_each_value([&](std::size_t i, const std::uint8_t* value) {
+      if ((*layout)[i].type == ChannelType::uint16)
+        words.push_back(is_bad_quality(load<std::uint16_t>(value)));
+    });
+    if (words.empty() || !is_partly_bad(record.flags)) return;
+    PartlyBad& part = part_for(words);
+    ++part.records;
+    into = &part.cells;
+  }
+  for_each_value(
+      [&](std::size_t i, const std::uint8_t* value) { (*into)[i].add((*layout)[i], value, 1); });
+}
+
+void RollupRow::merge(const RollupRow& other) {
+  const auto merge_cells = [](std::vector<RollupCell>& into, const std::vector<RollupCell>& more) {
+    for (std::size_t i = 0; i < into.size(); ++i) into[i].merge(more[i]);
+  };
+  bad += other.bad;
+  merge_cells(cells, other.cells);
+  for (const auto& [words, more] : other.partly_bad) {
+    PartlyBad& alike = part_for(words);
+    alike.records += more.records;
+    merge_cells(alike.cells, more.cells);
+  }
+}
+
 void put_rollup_band(TreeFileWriter& file, SensorId sensor, const std::vector<RollupRow>& rows) {
   Bytes& out = file.bytes();
   const Layout* layout = nullptr;
@@ -215,11 +250,15 @@ Result<std::vector<RollupRow>> decode_rollup_rows(ByteSpan band, Instant from) {
   return rows;
 }
 
-Result<std::vector<RollupRow>> read_rollup_rows(TreeFile& file, SensorId sensor) {
+Result<ByteSpan> read_band(TreeFile& file, SensorId band) {
   const std::vector<SensorId>& bands = file.contents().bands;
-  const std::size_t band = std::ranges::lower_bound(bands, sensor) - bands.begin();
-  if (band == bands.size() || bands[band] != sensor) return {};
-  return decode_rollup_rows(TRY(file.read(band, band + 1))[0], file.contents().from);
+  const std::size_t place = std::ranges::lower_bound(bands, band) - bands.begin();
+  if (place == bands.size() || bands[place] != band) return ByteSpan();
+  return TRY(file.read(place, place + 1))[0];
+}
+
+Result<std::vector<RollupRow>> read_rollup_rows(TreeFile& file, SensorId sensor) {
+  return decode_rollup_rows(TRY(read_band(file, sensor)), file.contents().from);
 }
 
 }  // namespace freezeframe::storage

@@ -47,10 +47,17 @@ struct RollupRow {
   std::map<BadWords, PartlyBad> partly_bad;  // Of some that are.
 
   PartlyBad& part_for(const BadWords& words);
+
+  // Each must have its layout.
+  void add(const Record& record);
+  void merge(const RollupRow& other);
 };
 
 // Sensors come in order, and each has some rows, in order of time.
 void put_rollup_band(TreeFileWriter& file, SensorId sensor, const std::vector<RollupRow>& rows);
+
+// Blocks. It is empty if the file has no such band, and valid until the file's next read.
+Result<ByteSpan> read_band(TreeFile& file, SensorId band);
 
 // Blocks. It is empty if the file has nothing of that sensor.
 Result<std::vector<RollupRow>> read_rollup_rows(TreeFile& file, SensorId sensor);

@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "history/blocks/index.h"
 #include "history/timing.h"
-#include "history/upkeep/rollup_file.h"
+#include "history/upkeep/late_rollups.h"
 #include "wire/quality.h"
 
 namespace freezeframe::storage {
@@ -38,10 +38,6 @@ void add_to_cells(std::vector<RollupCell>& cells, const RunColumns& run, std::si
     (cell++)->add(field, column + first * field.size, end - first);
     column += run.count * field.size;
   }
-}
-
-void merge_cells(std::vector<RollupCell>& cells, const std::vector<RollupCell>& more) {
-  for (std::size_t i = 0; i < cells.size(); ++i) cells[i].merge(more[i]);
 }
 
 // It leaves `words` empty unless the record is partly bad.
@@ -95,10 +91,23 @@ Result<> save_root(TreeFileWriter& file, const Folder& folder, std::uint8_t leve
 
 class LeafWriter {
  public:
-  LeafWriter(Tree& tree, Duration every, const Records& picture)
-      : tree_(tree), every_(every), picture_(picture) {}
+  LeafWriter(Tree& tree, const RollupStep& step, const Records& picture)
+      : tree_(tree), every_(step.every), picture_(picture) {
+    if (step.with_late) late_.emplace(tree, every_, step.awaits_files);
+  }
+
+  // So that an earlier rollup which it had to do without is repaired.
+  void note_damage() {
+    if (late_ && late_->earlier().damaged()) tree_ = late_->earlier();
+  }
 
   std::uint64_t records() const { return records_; }
+
+  // Plus infinity if the span has nothing to roll up. Call it before each `write`.
+  Result<Instant> find_first(Hold span) {
+    const Instant saved = TRY(first_stamp_in(tree_, span));
+    return late_ ? std::min(saved, TRY(late_->find_first(span))) : saved;
+  }
 
   Result<> write(Hold span, Rollups& into) {
     TreeFileWriter file;
@@ -112,6 +121,7 @@ class LeafWriter {
       }
       TRY(add_bands(span, sensors, file));
     }
+    if (late_) records_ += TRY(late_->put_bands(file));
     return save_root(file, tree_.folder(), rollup_level, into);
   }
 
@@ -151,6 +161,7 @@ class LeafWriter {
   Tree& tree_;
   const Duration every_;
   const Records& picture_;
+  std::optional<LateLeaves> late_;
   std::uint64_t records_ = 0;
 };
 
@@ -165,6 +176,7 @@ Result<> write_parent(Tree& tree, std::span<const FileRef> children, std::uint8_
       return {};
     }));
   }
+  sensors.erase(sensors.lower_bound(SensorId{first_late_band}), sensors.end());
   TreeFileWriter parent;
   parent.contents.from = children.front().from;
   parent.contents.to = children.back().to;
@@ -174,26 +186,20 @@ Result<> write_parent(Tree& tree, std::span<const FileRef> children, std::uint8_
     for (std::size_t child = 0; child < children.size(); ++child) {
       const Result<std::vector<RollupRow>> parts = read_rollup_rows(files[child], sensor);
       if (!parts) return tree.blame(children[child], fail(parts.error()));
-      for (const RollupRow& part : *parts) {
-        RollupRow& row = row_for(rows, span_of(children[child]), *part.layout);
-        row.bad += part.bad;
-        merge_cells(row.cells, part.cells);
-        for (const auto& [words, more] : part.partly_bad) {
-          PartlyBad& alike = row.part_for(words);
-          alike.records += more.records;
-          merge_cells(alike.cells, more.cells);
-        }
-      }
+      for (const RollupRow& part : *parts)
+        row_for(rows, span_of(children[child]), *part.layout).merge(part);
     }
     put_rollup_band(parent, sensor, rows);
     TRY(parent.write_some(tree.folder()));
   }
+  TRY(put_late_bands_above(tree, children, files, parent));
   return save_root(parent, tree.folder(), level, into);
 }
 
 Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, Rollups& rollups) {
   if (rollups.through == beginning_of_time) rollups.horizon = beginning_of_time;
   rollups.whole_from = std::min(rollups.whole_from, rollups.through);
+  rollups.late_from = step.with_late ? std::min(rollups.late_from, rollups.through) : end_of_time;
   // Before the horizon only holds are left. Each takes a step of its own.
   const Spans kept = common(tree.base().kept, {{rollups.through, step.through}});
   rollups.through = kept.empty() ? step.through : kept.front().from;
@@ -201,12 +207,12 @@ Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, 
   auto [start, end] = kept.front();
   CHECK(end <= tree.base().at(), "P3: a rollup is of all the records of its span");
   const Duration span = leaf_span(step.every);
-  LeafWriter writer(tree, step.every, picture);
+  LeafWriter writer(tree, step, picture);
   for (std::size_t leaves = 0;
        rollups.through < end && leaves < step_leaves_max && writer.records() < step_records_max;
        ++leaves) {
     const Instant from = std::exchange(rollups.through, end);
-    const Instant first = TRY(first_stamp_in(tree, {from, end}));
+    const Instant first = TRY(writer.find_first({from, end}));
     if (first == end_of_time) break;
     RARE_PATH("records are rolled up");
     if (step.reach) end = std::min(end, round_up(first + *step.reach, step.every));
@@ -214,7 +220,14 @@ Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, 
     TRY(writer.write({std::max(from, round_up(first, span) - span), rollups.through}, rollups));
   }
   rollups.covered = either(rollups.covered, {{start, rollups.through}});
-  return index_rollups(tree, step.every, rollups);
+  const LateFiles& late = tree.base().late;
+  if (late.through < rollups.through)
+    rollups.late_from = std::max(rollups.late_from, rollups.through);
+  for (const Hold& lacking : common(late.incomplete, {{start, rollups.through}}))
+    rollups.late_from = std::max(rollups.late_from, lacking.to);
+  TRY(index_rollups(tree, step.every, rollups));
+  writer.note_damage();
+  return {};
 }
 
 // What lies beneath a damaged file is left to the next sweep.
@@ -286,6 +299,7 @@ Result<std::vector<FileRef>> roll_up(Tree& tree, const RollupStep& step, const R
   if (step.ends_them) {
     rollups.through = beginning_of_time;
     rollups.covered.clear();
+    rollups.late_from = end_of_time;
   }
   return expired;
 }

@@ -15,6 +15,8 @@ struct RollupStep {
   bool ends_them = false;         // They have been turned off, and any later ones start afresh.
   Spans held;                     // These stay, though the horizon passes them.
   std::optional<Duration> reach;  // It stops so long after its first record, even within a leaf.
+  bool with_late = false;         // Every replica can read the bands of the late log.
+  bool awaits_files = false;      // Earlier rollups that are missing are yet to be fetched.
 };
 
 // Sixty steps, or fewer if they would pass a minute. Records outlive their retention by up to this.

@@ -1,6 +1,7 @@
 // Summaries that outlive their records.
 #include <gmock/gmock.h>
 
+#include "history/upkeep/rolled_up_keys.h"
 #include "history/upkeep/rollup_file.h"
 #include "history/upkeep/rollup_writer.h"
 #include "log/twin_file.h"
@@ -301,6 +302,126 @@ TEST_P(Rollup, ThatIsDamagedEverywhereDoesNotStopTheRetention) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Rollup, testing::Range<std::uint64_t>(1, 4));
+
+// The traffic's late records are up to 20 ms from their batches, on either side.
+class LateRollups : public Rollup {
+ protected:
+  LateRollups() {
+    traffic.config.revisions_from = beginning_of_time;
+    traffic.config.level = own_level;
+    Config keepers = traffic.config;
+    keepers.settings.retention = keepers.settings.rollup = std::nullopt;
+    keeper.configure(keepers);
+    reconfigure();
+  }
+
+  SummaryQuery any_query(Instant revision) {
+    const std::int64_t steps = (traffic.frontier() - start) / every;
+    const std::int64_t first = traffic.below(steps - 9);
+    const auto points = static_cast<std::uint32_t>(1 + traffic.below(9));
+    const std::int64_t last = first + points * (1 + traffic.below((steps - first) / points));
+    return {start + first * every, start + last * every, points, {}, {}, revision};
+  }
+};
+
+TEST_P(LateRollups, GiveWhatTheLateLogGaveThroughRestarts) {
+  traffic.with_channel_plans = true;  // For its bad data.
+  for (int round = 0; round < 10; ++round) {
+    live(3);
+    rig.stop();
+    rig.disk.lose_power(traffic.below(INT64_MAX));
+    rig.restart();
+  }
+  live(2);
+  ASSERT_GT(rig->horizon(), start + 100ms);
+  ASSERT_TRUE(rollups_of(rig).roots.front().has_children());
+  for (int round = 0; round < 60; ++round) expect_same(rig, any_query(traffic.frontier() - 1ns));
+  const SummaryQuery all{start, start + 100ms, 1, {}, {}, traffic.frontier() - 1ns};
+  expect_same(rig, all);
+  EXPECT_NE(lines_of(all, rig.ask(all).value()),
+            lines_of(all, rig.ask(SummaryQuery{all.from, all.to}).value()));
+}
+
+TEST_P(LateRollups, CountARecordOnceThoughItIsLoggedAgainAfterItHasExpired) {
+  traffic.with_repeats = true;
+  live(12);
+  for (int round = 0; round < 30; ++round) {
+    live(1);
+    const Instant revision = traffic.frontier() - 1ns;
+    expect_same(rig, {start, round_down(revision, every), 1, {}, {}, revision});
+    expect_same(rig, any_query(revision));
+  }
+}
+
+TEST(RolledUpKeys, AreFoundExactly) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 200; ++round) {
+    std::vector<Key> all;
+    std::vector<Key> kept;
+    for (std::uint32_t session = 0; session < 3; ++session) {
+      const std::uint64_t step = 1 + random() % 3;
+      for (std::uint64_t seq = 0; seq < 40; ++seq) {
+        all.push_back({SensorId{7}, session, session == 2 ? UINT64_MAX - 39 + seq : seq});
+        if (seq % step == 0 && random() % 5 != 0) kept.push_back(all.back());
+      }
+    }
+    KeyRuns runs = runs_of(kept);
+    std::ranges::shuffle(runs, random);
+    TreeFileWriter leaf;
+    KeyBands().put_band(leaf, runs);
+    EXPECT_EQ(find_in_band(leaf.bytes(), all).value(), kept);
+    leaf.bytes().at(random() % leaf.bytes().size()) ^= 1U << random() % 8;
+    EXPECT_LE(find_in_band(leaf.bytes(), all).value_or(kept).size(), all.size());
+  }
+}
+
+TEST_P(Rollup, LeavesOutTheWholeStepsOfALostSpan) {
+  live(30);
+  const Instant end = round_down(traffic.frontier(), every);
+  ASSERT_GT(rig->horizon(), start + 100ms);
+  const auto count_of = [](Rig& asked, const SummaryQuery& query) {
+    std::uint64_t count = 0;
+    const QueryAnswer answer = asked.ask(query).value();
+    for (const SensorSummary& each : std::get<SummaryAnswer>(answer.body).sensors)
+      count += each.bad[0] + (each.cells.empty() ? 0 : each.cells[0].count);
+    return count;
+  };
+  const Hold lost{start + 30ms + 1ns, start + 70ms - 1ns};
+  const SummaryQuery around{.from = start, .to = end, .left_out = {lost}};
+  EXPECT_EQ(count_of(rig, around),
+            count_of(keeper, {start, start + 30ms}) + count_of(keeper, {start + 70ms, end}));
+  EXPECT_EQ(count_of(keeper, around),
+            count_of(keeper, {start, lost.from}) + count_of(keeper, {lost.to, end}));
+}
+
+TEST_P(LateRollups, GiveAnOldRevisionExactlyOrNotAtAll) {
+  live(30);
+  int answered = 0;
+  for (int round = 0; round < 60; ++round) {
+    const SummaryQuery query = any_query(start + 1ms * traffic.below(200));
+    if (has_expired(query)) continue;
+    ++answered;
+    expect_same(rig, query);
+  }
+  EXPECT_GT(answered, 30);
+}
+
+TEST_P(LateRollups, AreNotClaimedForWhatAnEarlierReleaseRolledUp) {
+  traffic.config.level = FeatureLevel::release_0_9;
+  reconfigure();
+  live(15);
+  const Base base = base_of(rig);
+  traffic.config.level = own_level;
+  reconfigure();
+  live(20);
+  const Instant upgraded = round_up(base.rollups.through, every);
+  ASSERT_GT(rig->horizon(), upgraded + 50ms);
+  const Instant revision = traffic.frontier() - 1ns;
+  EXPECT_TRUE(has_expired(SummaryQuery{upgraded - 1ms, upgraded + 50ms, 1, {}, {}, revision}));
+  expect_same(rig, {upgraded, upgraded + 50ms, 5, {}, {}, revision});
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LateRollups, testing::Range<std::uint64_t>(1, 4));
 
 // Three replicas with the same blocks, which have yet to get a retention.
 class RollupOfDamage : public Rollup {

@@ -57,7 +57,8 @@ class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dis
         traffic.config.level = level;
         rig.configure(traffic.config);
         traffic.grow(200);
-        if (GetParam() == DatasetKind::archive && level == own_level) traffic.finish();
+        if (GetParam() == DatasetKind::archive && level == FeatureLevel::release_0_9)
+          traffic.finish();
         traffic.feed(rig);
         rig.run(2s);
       }

@@ -144,6 +144,13 @@ void Traffic::add_record(std::uint32_t index, Instant seal, BatchContent& conten
                 values};
   if (with_channel_plans && (key.seq % 7 == 0 || key.seq % 100 > 90))
     record.flags |= flag::bad_data;
+  if (with_repeats && !rejected_.empty()) {
+    const std::size_t row = below(rejected_.size());
+    if (rejected_.sensor[row] == key.sensor && content.rejected.empty()) {
+      content.rejected.push_back(rejected_[row]);
+      content.reasons.push_back(Verdict::late);
+    }
+  }
   if (below(steady_ ? 200 : 25) == 0) {
     record.stamp.instant += 1ms * below(40) - 20ms;
     for (Records* table : {&content.rejected, &rejected_}) table->push_back(record);
