@@ -44,12 +44,14 @@ def consume(options: argparse.Namespace, cluster: str, partition: int, end: Any,
         records += count
         lags += [(time.time_ns() - through) / 1e9] if count else []
         if 0 < end.value <= through:
-            return out.put((records, lags, time.process_time() - cpu_before))
+            break
+    out.put((records, lags, time.process_time() - cpu_before))
 
 
 def measure(options: argparse.Namespace, folder: str) -> None:
     cluster = f"{folder}/c/cluster.toml"
-    end, out = multiprocessing.Value("q", 0), multiprocessing.get_context("fork").Queue()
+    end: Any = multiprocessing.Value("q", 0)
+    out: Any = multiprocessing.Queue()
     for partition in range(options.partitions):
         multiprocessing.Process(target=consume, args=(options, cluster, partition, end, out),
                                 daemon=True).start()

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""How soon a group with a long history has three voters again, and whether it outlives a second fault.
+"""How soon a group with a long history has three voters again, and outlives a second fault.
 
 Seven nodes in three sites have three groups and a spare, with the default settings. One group takes
 its full load throughout. Once it has stored enough, one of its nodes dies. Later a site is lost,
-when no spare is left. Each is followed by a second fault in that group. No record may be rejected or
-lost, no answer may change, and nobody runs a command to help.
+when no spare is left. Each is followed by a second fault in that group. No record may be rejected
+or lost, no answer may change, and nobody runs a command to help.
 """
 
 import argparse

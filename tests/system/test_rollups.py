@@ -90,7 +90,7 @@ def test_rollups_keep_late_records_but_not_a_files_rows(cluster: Cluster) -> Non
     def count(sensor: str, *args: object) -> int:
         """Or minus the exit code of its refusal."""
         done = cluster("summary", f"@{start}", f"@{start + SECOND}", "--points", 1, "--json",
-                    "--sensors", sensor, "--wait", "60s", *args, expect=None)
+                       "--sensors", sensor, "--wait", "60s", *args, expect=None)
         lines = done.stdout.splitlines()
         return -done.returncode or sum(json.loads(each)["count"] for each in lines)
 

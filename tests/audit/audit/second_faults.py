@@ -61,7 +61,7 @@ def strike_beside_a_newcomer(scene: Scene) -> None:
 
 
 def strike_after_losing_a_site(scene: Scene) -> None:
-    """Nodes that are in use take the site's copies. It spares any that a group cannot do without."""
+    """Nodes that are in use take the site's copies. It spares any that a group still needs."""
     site, (first, second) = scene.site, scene.draw.sample(scene.roster, 2)
     lost = [first]
     for node in site.nodes[site.nodes.index(first) % 3::3]:
@@ -95,7 +95,7 @@ def reset_two_beside_dead_nodes(scene: Scene) -> None:
 
 
 def black_out(scene: Scene) -> None:
-    """One node stays dead. Disks are trusted only meanwhile, since other faults put old ones back."""
+    """One node stays dead. Disks are trusted only meanwhile, as other faults put old ones back."""
     site, lost = scene.site, scene.node()
 
     def after_power_loss(policy: str) -> None:
