@@ -57,4 +57,12 @@ The study's rig ran once more: three groups and three spares in three sites, wit
 | Two resets, beside dead nodes of two other groups | An operator | No operator. The worst lag was 2.1 s. |
 | A node has 5% of a core, and then a peer dies | Not reported. The median lag was then 50 ms. | Reported, and replaced after 99 s. The median lag was then 2.3 ms. |
 
+With ten minutes of a group's full load, the vote moved in 6.1 to 7.5 s; [the manual](../docs/performance.md#a-second-fault) has the runs. The rig's four cases of resets, a lost site and a blackout with `trust` then needed no operator. In one of them `verify` exits 5, every time and rightly: that case leaves two nodes dead with replacements turned off, and `verify` needs all three replicas.
+
+The audit had always brought a dead node back before it looked for progress, so it could not see a group wait for one. And a `power_loss` in `bench` left the node's notes in memory, so no scenario had a true reset. Both now have them.
+
+## Not built: a removed group that rests
+
+A picture may skip a group only if that group can have no news, and a removed group has three kinds. A sensor with no writer gets its note of a move only from its next writer. Until then a writer with an old catalogue may still save a record there. And the group still dates and announces the renames of the sensors that began in it. So `rebalance` would have to write the notes itself, the anchor would have to take over the labels, and the group's retention would need a clock other than its frontier.
+
 **Tests.** `model/newcomer.pml`, `revival.pml` and `group.pml` with `TRUSTS=1`; the simulator's `replace_the_dead`, `outlive_two_faults` and `outlive_a_blackout`; `Newcomer.*`; `ASecondGroup.*`; `test_second_faults.py`.
