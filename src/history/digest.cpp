@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "base/lanes.h"
 #include "base/vectorised.h"
@@ -38,14 +39,25 @@ void multiply(Word& word, std::uint64_t factor) {
                                                        std::uint64_t factor) {
   asm("vpmullq %1, %0, %0" : "+v"(word) : "v"(LanesOf<std::uint64_t, 8>{} + factor));
 }
+
+// AVX2 has no such instruction. This takes six, where the compiler takes seven.
+[[gnu::target("arch=x86-64-v3")]] inline void multiply(LanesOf<std::uint64_t, 4>& word,
+                                                       std::uint64_t factor) {
+  using Whole = LanesOf<std::uint64_t, 4>;
+  using Halves = LanesOf<std::uint32_t, 8>;
+  const auto crossed = Whole(Halves(word) * Halves(Whole{} + std::rotl(factor, 32)));
+  asm("vpmuludq %1, %0, %0" : "+x"(word) : "x"(Whole{} + factor));
+  word += (crossed << 32) + (crossed & ~std::uint64_t{UINT32_MAX});
+}
 #endif
 
-// The finaliser of SplitMix64: one-to-one, and each bit in changes half the bits out.
-template <class Word>
-void mix(Word& word) {
-  multiply(word ^= word >> 30, 0xBF58476D1CE4E5B9);
-  multiply(word ^= word >> 27, 0x94D049BB133111EB);
-  word ^= word >> 31;
+// The finaliser of SplitMix64: one-to-one, and each bit in changes half the bits out. Several words
+// go step by step, so that the processor always has work that need not wait.
+template <class... Words>
+void mix(Words&... words) {
+  (multiply(words ^= words >> 30, 0xBF58476D1CE4E5B9), ...);
+  (multiply(words ^= words >> 27, 0x94D049BB133111EB), ...);
+  ((words ^= words >> 31), ...);
 }
 
 struct LayoutFacts {
@@ -157,8 +169,8 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
     if (one_start) {
       std::uint64_t low = facts_.seed;
       std::uint64_t high = ~low;
-      mix(low += pair(run.sensor, run.sessions.first));
-      mix(high += pair(run.sensor, run.sessions.first));
+      mix(low += pair(run.sensor, run.sessions.first),
+          high += pair(run.sensor, run.sessions.first));
       start = {Lanes{} + low, Lanes{} + high, seq};
     }
     for (std::size_t first = run.first_own(); first < run.count; first += chunk_rows) {
@@ -322,8 +334,9 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
   // Two chains of 64 bits for each row, which differ in how they start.
   template <std::size_t abreast, class StartAt>
   void hash_from(std::size_t first, StartAt start_at) {
-    std::array<Lanes, abreast> low;   // NOLINT(*-member-init)
-    std::array<Lanes, abreast> high;  // NOLINT(*-member-init)
+    std::array<Lanes, 2 * abreast> chains;  // NOLINT(*-member-init)
+    Lanes* const low = chains.data();
+    Lanes* const high = low + abreast;
 #pragma GCC unroll 4
     for (std::size_t i = 0; i < abreast; ++i) {
       const Start start = start_at(first + i * lanes);
@@ -335,9 +348,10 @@ class Digester {  // NOLINT(*-member-init): a row is filled before it counts.
       for (std::size_t i = 0; i < abreast; ++i) {
         Lanes entries;
         std::memcpy(&entries, &columns_[word][first + i * lanes], sizeof entries);
-        mix(low[i] += entries);
-        mix(high[i] += entries);
+        low[i] += entries;
+        high[i] += entries;
       }
+      std::apply([](auto&... each) { mix(each...); }, chains);
     }
 #pragma GCC unroll 4
     for (std::size_t i = 0; i < abreast; ++i) {
