@@ -65,9 +65,8 @@ class StoredHistory final : public History {
             shape, folder, workers, std::move(recovered.base), std::move(recovered.checkpoint),
             recovered.log, [this](const Result<>& flushed) { on_flushed(flushed); },
             [this](const Error& error) { on_failed(error); }),
-        swap_(seat.node, send_),
         compactor_(
-            store_, retention_, swap_, [this] { on_installed(); }, repair_),
+            store_, retention_, [this] { on_installed(); }, repair_),
         source_(store_, compactor_, send_),
         copier_(store_, retention_, compactor_, send_, std::move(recovered.backfill),
                 [this] { listener_.on_synced(); }),
@@ -167,7 +166,6 @@ class StoredHistory final : public History {
   void learn(const Settings& settings, const Nodes& peers) override {
     retention_.set(settings);
     copier_.set_peers(peers);
-    swap_.set_peers(peers);
     peers_ = peers;
     tier_.learn(settings);
   }
@@ -317,7 +315,6 @@ class StoredHistory final : public History {
     }
     const auto* chunk = std::get_if<FileChunk>(&message);
     if (chunk == nullptr) return;
-    swap_.on_chunk(from, *chunk, now);
     if (!chunk->facts && chunk->vouchers.empty()) return copier_.on_chunk(from, *chunk, now);
     if (!is_node(from)) return;
     chunk->facts ? on_facts(node_of(from), *chunk->facts, now) : tier_.on_vouchers(chunk->vouchers);
@@ -347,8 +344,8 @@ class StoredHistory final : public History {
     source_.on_turn();
     // The tier's rounds would take a file that has yet to come for one that was evicted or lost.
     const Uptime tier_due = copier_.backfill().active() ? never : tier_.on_turn(now, copying());
-    const Uptime due = std::min(
-        {tier_due, copier_.on_turn(now), swap_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});
+    const Uptime due =
+        std::min({tier_due, copier_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});
     return behind || answered ? now.steady : due;
   }
 
@@ -489,7 +486,6 @@ class StoredHistory final : public History {
   };
   ReplicaStore store_;
   Retention retention_{*store_.base};
-  BlockSwap swap_;
   Compactor compactor_;
   CopySource source_;
   Copier copier_;

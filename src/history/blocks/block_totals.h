@@ -51,16 +51,6 @@ class BlockTotals {
   void add_band(const std::vector<SensorTotals>& totals);
   Result<std::vector<SensorTotals>> band(std::size_t number) const;
 
-  std::size_t bands() const { return starts_.size() - 1; }
-  struct Encoded {
-    Bytes bytes;
-    std::vector<std::size_t> starts;
-  };
-  BlockTotals() = default;
-  explicit BlockTotals(Encoded all)
-      : encoded_(std::move(all.bytes)), starts_(std::move(all.starts)) {}
-  Encoded encoded() && { return {std::move(encoded_), std::move(starts_)}; }
-
   std::size_t bytes() const { return encoded_.capacity() + starts_.size() * sizeof starts_[0]; }
 
  private:

@@ -18,7 +18,6 @@ void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
     state_ = State::missing;
     return;
   }
-  if (ask_.file != current_base) bytes_.reserve(chunk.file_size);
   bytes_.insert(bytes_.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
   if (bytes_.size() == chunk.file_size) state_ = State::complete;
   ++ask_.serial;

@@ -91,59 +91,6 @@ void note_lapsed(Tree& tree, const FileRef& ref, const Lapses& lapses, Base& nex
   });
 }
 
-struct BlockDetails {
-  CheckpointEntry end;
-  BlockTotals::Encoded totals;
-};
-
-struct NewBlock {
-  FileRef file;
-  BlockTotals totals;
-  Bounds bounds;
-};
-
-Result<NewBlock> take_fetched(const FetchedBlock& fetched, const Folder& folder,
-                              Checkpoint& checkpoint) {
-  const auto& [file, sum, bytes] = fetched.made;
-  if (checksum(bytes.span()) != sum) return fail({ErrorCode::damaged, {}});
-  TRY(TreeFile::check(file, fetched.bytes));
-  BlockDetails details = TRY(deserialize<BlockDetails>(bytes.span()));
-  BlockTotals totals(std::move(details.totals));
-  BoundsBuilder bounds;
-  for (std::size_t band = 0; band < totals.bands(); ++band) {
-    for (const auto all = TRY(totals.band(band)); const SensorTotals& each : all) bounds.add(each);
-  }
-  TRY(TreeFile::save_copy(folder, file, fetched.bytes));
-  checkpoint = TRY(Checkpoint::from(details.end));
-  return NewBlock{file, std::move(totals), bounds.finish()};
-}
-
-Result<NewBlock> make_block(ChangeInputs& inputs, BatchReader& reader, BaseChange& change) {
-  const Folder& folder = inputs.sources.tree.folder();
-  const auto drop_later_rejections = [&] {
-    std::erase_if(inputs.rejections,
-                  [&](const BatchRef& batch) { return batch.reach > change.checkpoint.at; });
-  };
-  if (inputs.fetched) {
-    if (auto taken = take_fetched(*inputs.fetched, folder, change.checkpoint)) {
-      drop_later_rejections();
-      return taken;
-    }
-  }
-  change.checkpoint = *TRY(inputs.sources.before.load(true));
-  BlockWriter writer(inputs.shape, change.checkpoint);
-  TRY(writer.add_saved(inputs.step.to, inputs.sources.batches, reader));
-  drop_later_rejections();
-  if (!inputs.has_revisions) TRY(writer.add_rejected(inputs.rejections, reader));
-  NewBlock block{TRY(writer.save(folder)), writer.take_totals(), writer.take_bounds()};
-  if (!inputs.offers) return block;
-  BlockDetails details{change.checkpoint.entry(), std::move(block.totals).encoded()};
-  const SharedBytes bytes(serialize(details));
-  change.made = {block.file, checksum(bytes.span()), bytes};
-  block.totals = BlockTotals(std::move(details.totals));
-  return block;
-}
-
 // The files of `tree` that are not kept by `next`.
 Result<std::vector<FileRef>> expired_in(const Base& next, Tree& tree) {
   const Spans& kept = tree.base().kept;
@@ -223,16 +170,21 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
   BatchReader reader;
   if (inputs.step.rewrite) {
     TRY(check_room(inputs));
-    NewBlock block = TRY(make_block(inputs, reader, change));
-    change.base.roots.push_back(block.file);
+    change.checkpoint = *TRY(inputs.sources.before.load(true));
+    BlockWriter block(inputs.shape, change.checkpoint);
+    TRY(block.add_saved(inputs.step.to, inputs.sources.batches, reader));
+    std::erase_if(inputs.rejections,
+                  [&](const BatchRef& batch) { return batch.reach > change.checkpoint.at; });
+    if (!inputs.has_revisions) TRY(block.add_rejected(inputs.rejections, reader));
+    change.base.roots.push_back(TRY(block.save(tree.folder())));
     TRY(give_back_if_too_large(tree, change.base.roots.back()));
     change.base.tree_bytes += change.base.roots.back().size;
     const FileName written = change.base.roots.back().name;
     FileCache<BlockTotals>& totals = inputs.sources.caches->block_totals;
-    totals.add(written, std::move(block.totals));
+    totals.add(written, block.take_totals());
     if (TRY(has_room_to_spare(inputs))) TRY(index_roots(tree, inputs.shape, totals, change));
     totals.keep_only([&](FileName name) { return is_root(change.base.roots, name); });
-    note_bounds(inputs, change.base.roots, written, std::move(block.bounds));
+    note_bounds(inputs, change.base.roots, written, block.take_bounds());
   } else {
     change.checkpoint = TRY(checkpoint_at(inputs.sources, reader, inputs.step.to));
     for (const BatchRef& batch : inputs.rejections) {

@@ -27,18 +27,6 @@ struct Lapses {
   void sum_up(SensorId sensor, Instant reach, Base& base) const;
 };
 
-// A block that a replica has made from its own log. The details are all else that rewriting gives.
-struct MadeBlock {
-  FileRef block;
-  std::uint64_t checksum = 0;  // Of the details.
-  SharedBytes details;
-};
-
-struct FetchedBlock {
-  MadeBlock made;
-  Bytes bytes;
-};
-
 struct ChangeInputs {
   HistoryShape shape;
   BaseStep step;
@@ -49,8 +37,6 @@ struct ChangeInputs {
   bool has_revisions = false;  // So rejected records go to the files of the late log.
   bool live = false;
   std::vector<BatchRef> expiring;  // With records up to the new base, if their counts matter.
-  bool offers = false;
-  std::shared_ptr<const FetchedBlock> fetched;  // If it is sound, the log is not rewritten.
 };
 
 struct BaseChange {
@@ -59,7 +45,6 @@ struct BaseChange {
   std::optional<FileRef> damaged;
   std::vector<FileRef> dropped;  // Of the late log, or of the rollups.
   bool postponed = false;        // Nothing can be done until the damaged file is repaired.
-  std::optional<MadeBlock> made;
 };
 
 // Puts an index over each full set of roots of one level. A damaged child or a full disk only

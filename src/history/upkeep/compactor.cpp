@@ -19,12 +19,10 @@ constexpr Duration expiry_put_off_max = 10s;
 
 }  // namespace
 
-Compactor::Compactor(ReplicaStore& store, Retention& retention, BlockSwap& swap,
-                     std::function<void()> on_installed,
+Compactor::Compactor(ReplicaStore& store, Retention& retention, std::function<void()> on_installed,
                      std::function<void(const FileRef&)> on_damaged)
     : store_(store),
       retention_(retention),
-      swap_(swap),
       on_installed_(std::move(on_installed)),
       on_damaged_(std::move(on_damaged)) {}
 
@@ -237,13 +235,6 @@ bool Compactor::start_next(bool thorough, std::uint64_t free_bytes) {
   if (!step && thorough && configured_ && needs_saving_again())
     step = BaseStep{base.at(), false, base.horizon};
   if (!step) return true;
-  // Only a log that is just due can wait for a peer's block.
-  const std::size_t weight = store_.index.weight();
-  if (step->rewrite && is_live_ && format_ == BlockFormat::second && !is_cramped() &&
-      weight > log_budget() && weight < log_budget() + shape_.block_bytes &&
-      swap_.awaits(base.at(), step->to)) {
-    return false;
-  }
   // The new base's sensor tails must cover all that goes beneath it.
   store_.infer_delivery();
   const auto is_beneath = [&](const BatchRef& batch) { return batch.reach <= step->to; };
@@ -267,8 +258,6 @@ void Compactor::build(const BaseStep& step) {
                       has_revisions_,
                       store_.frontier != end_of_time};
   inputs.shape.format = format_;
-  inputs.offers = step.rewrite && is_live_ && swap_.is_wanted(base.at());
-  if (step.rewrite) inputs.fetched = swap_.take(base.at(), step.to);
   // Each slice repeats the picture, and such a block must be no larger than its log.
   if (is_cramped() && retention_.is_pressed()) inputs.shape.slice_records = shape_.block_bytes;
   if (step.to > base.at()) inputs.rejections = store_.index.with_rejections(step.to);
@@ -288,7 +277,6 @@ void Compactor::build(const BaseStep& step) {
         if (step.rollup && rollup_reach_ && (*rollup_reach_ *= 2) > timing::rollup_file_span_max)
           rollup_reach_.reset();
         if (change->damaged) on_damaged_(*change->damaged);
-        if (change->made) swap_.offer(*change->made);
         if (change->postponed) {
           expiry_awaits_tier_ = is_tier_down();
           return rest(

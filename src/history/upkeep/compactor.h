@@ -4,7 +4,6 @@
 
 #include "history/replica_store.h"
 #include "history/upkeep/base_change.h"
-#include "history/upkeep/block_swap.h"
 #include "history/upkeep/elbow_room.h"
 #include "history/upkeep/retention.h"
 
@@ -13,8 +12,8 @@ namespace freezeframe::storage {
 class Compactor {
  public:
   // `on_installed` follows each change, and `on_damaged` names a file that needs repair.
-  Compactor(ReplicaStore& store, Retention& retention, BlockSwap& swap,
-            std::function<void()> on_installed, std::function<void(const FileRef&)> on_damaged);
+  Compactor(ReplicaStore& store, Retention& retention, std::function<void()> on_installed,
+            std::function<void(const FileRef&)> on_damaged);
 
   void configure(const Config& config);
 
@@ -86,7 +85,6 @@ class Compactor {
 
   ReplicaStore& store_;
   Retention& retention_;
-  BlockSwap& swap_;
   const std::function<void()> on_installed_;
   const std::function<void(const FileRef&)> on_damaged_;
   HistoryShape shape_ = store_.shape;
