@@ -98,6 +98,7 @@ bool Door::reject_at_once(std::uint32_t index, const Offer& offer, Instant base,
 bool Door::repeat_at_once(std::uint32_t index, const Offer& offer, Instant base,
                           const Arrival& arrival) {
   repeated_at_ = context_.now.steady;
+  group_.drafts.on_repeat(context_.clock - std::clamp(base, context_.clock - 1h, context_.clock));
   const Hot& hot = group_.sensors.hot(index);
   const auto first = has_room() ? group_.drafts.find(hot.latest, offer.key) : std::nullopt;
   // Only what the group has may make a frame give way, since a draft may yet be lost.

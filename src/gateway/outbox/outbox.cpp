@@ -8,6 +8,10 @@ namespace {
 // Further back than this, a replica finds a key sooner.
 constexpr int search_steps_max = 64;
 
+// A later repeat is a source's replay, whose keys are looked up many at a time.
+constexpr Duration trail_max = 250ms;
+constexpr Duration trail_remembered = 60s;
+
 constexpr std::size_t acked_kept_max = 48;
 constexpr std::size_t spare_drafts_max = 4;
 
@@ -66,7 +70,14 @@ Draft& Outbox::ack() {
   return *cut.draft;
 }
 
+void Outbox::on_repeat(Duration trail) {
+  const Uptime now = context_.now.steady;
+  if (trail <= trail_max && (trail >= trail_ || now >= trailed_at_ + trail_remembered))
+    std::tie(trail_, trailed_at_) = std::tie(trail, now);
+}
+
 void Outbox::forget_acked(Uptime sent_before) {
+  if (sent_before != never) sent_before = std::min(sent_before, context_.now.steady - trail_);
   for (; acked_ > 0 && (cut_.front().at < sent_before || acked_ > acked_kept_max); --acked_) {
     give_back(std::move(cut_.front().draft));
     cut_.pop_front();

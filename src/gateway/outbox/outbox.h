@@ -46,6 +46,10 @@ class Outbox {
   // Acked drafts are kept only so that a quick duplicate needs no look-up.
   void forget_acked(Uptime sent_before);
 
+  // A key has come again this long after its time. If acked drafts are kept at all, they now are
+  // for as long, since a look-up costs the cluster a thousand times what they answer for.
+  void on_repeat(Duration trail);
+
   // Searches a sensor's last few records. Finding nothing proves nothing.
   std::optional<Judged> find(Link latest, const Key& key) const;
 
@@ -130,6 +134,8 @@ class Outbox {
   // The number and first arrival of each unacked batch whose records are older than any after it.
   std::deque<std::pair<std::uint64_t, Uptime>> oldest_;
   std::vector<std::unique_ptr<Draft>> spare_;
+  Duration trail_{};  // The longest of recent repeats.
+  Uptime trailed_at_ = long_ago;
 };
 
 }  // namespace freezeframe::gateway

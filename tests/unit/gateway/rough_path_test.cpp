@@ -68,5 +68,29 @@ TEST_P(RoughPath, HasEachRecordSavedOnceAtItsTimeWithNoLookUp) {
 
 INSTANTIATE_TEST_SUITE_P(Rates, RoughPath, testing::Values(1, 15));
 
+TEST(SlowEchoes, NeedNoLookUpOnceSomeHaveBeenSeenAndOneThatDiffersIsAConflict) {
+  Rig rig{{.lateness = 10ms}};
+  rig.on_demand = true;
+  const SensorId sensor = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  Station& gateway = rig.add_gateway({sensor}, {.slot = "north"});
+  std::deque<Reading> recent;
+  std::map<std::uint64_t, bool> differs;  // By ticket.
+  const auto send = [&](std::uint64_t seq) {
+    gateway.send(recent.emplace_back(Reading{sensor, seq, rig.now(), 1.0}));
+    if (recent.size() <= 100) return;
+    Reading echo = recent.front();
+    recent.pop_front();
+    if (seq % 20 == 0) echo.value = 2;
+    if (seq % 10 == 0) differs[gateway.send(echo)] = seq % 20 == 0;
+  };
+  rig.run_rounds(400, send);
+  const auto while_learning = rig.lookups();
+  rig.run_rounds(600, send);
+  rig.run_for(50ms);
+  EXPECT_EQ(rig.lookups(), while_learning);
+  for (const auto& [ticket, is_other] : differs)
+    EXPECT_EQ(name_of(gateway.answers.at(ticket).verdict), is_other ? "conflict" : "saved");
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
