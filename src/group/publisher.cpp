@@ -20,6 +20,11 @@ constexpr Duration relay_every = timing::patience_min / 3;
 constexpr std::size_t told_per_turn_max = 32;
 constexpr std::size_t configs_per_turn_max = 8;
 
+// A question and its answers are four messages, and each seal that comes unasked is two. So those
+// are wanted once a reader has lately waited at one seal in three.
+constexpr int seals_per_wait = 3;
+constexpr int reader_waits_many = 8 * seals_per_wait;
+
 // Then the config of the next term is all the answer that it needs.
 bool will_be_granted(const Open& open, const Config& config) {
   return !open.after_silence && open.replaces == StreamId{} &&
@@ -390,6 +395,17 @@ Instant Publisher::revision_awaited_of(StreamId side) const {
   return in_the_way ? *state_.revision_awaited : end_of_time;
 }
 
+bool Publisher::are_readers_waiting_often(const Row& row, Instant wanted, Now now) {
+  if (std::exchange(seal_counted_, row.sealed) != row.sealed)
+    reader_waits_ = std::max(reader_waits_ - 1, 0);
+  if (wanted != end_of_time && row.sealed >= wanted &&
+      std::exchange(held_for_reader_, wanted) != wanted) {
+    held_for_reader_at_ = now.steady;
+    reader_waits_ = std::min(reader_waits_ + seals_per_wait, 2 * reader_waits_many);
+  }
+  return reader_waits_ >= reader_waits_many;
+}
+
 Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) {
   const bool waiting = delivery_.holds_undelivered() || !state_.working();
   const bool progressed = deliveries_seen_ != delivery_.deliveries();
@@ -398,9 +414,7 @@ Uptime Publisher::tell_peers(const Row& row, bool ask, Instant wanted, Now now) 
   if (waiting && (progressed || waiting_since_ == never)) waiting_since_ = now.steady;
 
   const bool is_for_a_reader = wanted != end_of_time && row.sealed >= wanted;
-  if (is_for_a_reader && std::exchange(held_for_reader_, wanted) != wanted)
-    held_for_reader_at_ = now.steady;
-  const bool wants_seals = now.steady < crowd_read_at_ + timing::heartbeat &&
+  const bool wants_seals = are_readers_waiting_often(row, wanted, now) &&
                            state_.vote.accepted->level >= FeatureLevel::release_0_10;
   const bool gets_seals = now.steady < seals_asked_at_ + timing::seals_sent_for / 2;
   // The longer a wait has lasted, the less another question is likely to end it.

@@ -3,7 +3,7 @@
 // Sending each row to both peers would triple the messages of the whole system. So a row goes only
 // to the writer, as its ack, and reaches the peers inside that writer's next batch. Peers trade
 // rows directly when that is too slow: in a new epoch, under suspicion, or for a waiting reader.
-// A replica that serves a crowd would ask after every batch, so it asks once for many seals.
+// A replica whose readers would have it ask after most batches asks once for many seals.
 //
 // A row and a config grow with the writers, so sending each to each would cost the square of their
 // number. With many, a writer is told only its own count, and the peers trade rows directly.
@@ -31,9 +31,6 @@ class Publisher {
   void on_poll(Peer from, const Poll& poll, Now now);
   void tell_row(Peer writer, StreamId stream, Now now);
   void on_row_wanted(NodeId from, const RowUpdate& question, Now now);
-
-  // A reader has asked this replica alone; and the same has happened at that peer.
-  void on_crowds_read(Uptime now) { crowd_read_at_ = now; }
   void on_seals_wanted(NodeId from, Now now);
 
   // Sends the committed config, unless a later term is under way and will bring another.
@@ -114,6 +111,7 @@ class Publisher {
   Instant revision_awaited_of(StreamId side) const;
   bool tell_writers(const Row& row, const Awaited& awaited, Now now);
   bool tell_writer(Writer& writer, const Row& row, const Awaited& awaited, Now now);
+  bool are_readers_waiting_often(const Row& row, Instant wanted, Now now);
   Uptime tell_peers(const Row& row, bool ask, Instant wanted, Now now);
 
   const ReplicaState& state_;
@@ -140,7 +138,8 @@ class Publisher {
   Uptime told_peers_at_ = long_ago;
   Uptime asked_at_ = long_ago;
   Instant seal_asked_with_ = beginning_of_time;
-  Uptime crowd_read_at_ = long_ago;
+  int reader_waits_ = 0;  // Rises with each wait for the peers' rows, and falls with each seal.
+  Instant seal_counted_ = beginning_of_time;
   Uptime seals_asked_at_ = long_ago;
   Instant held_for_reader_ = end_of_time;  // It lacks only the peers' rows, since the time below.
   Uptime held_for_reader_at_ = long_ago;

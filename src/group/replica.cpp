@@ -326,7 +326,6 @@ void Replica::on_message_while_stopped(Peer from, const GroupMessage& message) {
 
 void Replica::on_read(Peer from, const Read& read) {
   if (read.clock) clock_.on_client_clock(from, *read.clock);
-  if (read.alone) publisher_.on_crowds_read(last_turn_);
 }
 
 void Replica::learn(const Config& committed, Now now) {
