@@ -72,6 +72,9 @@ bool LiveLane::reorder(std::uint32_t index, const Offer& offer, std::uint32_t fl
   ++context_.fetches;
   Waiting::Line* line = group_.waiting.line_of(index);
   if (window.is_next(offer.key)) {
+    if (const Ring* ring = line != nullptr ? line->leading_ring() : nullptr) {
+      for (const std::uint64_t nth : {0, 1, 2}) ring->prefetch(ring->first_key().seq + nth);
+    }
     window.set_paused(false);
     if (line == nullptr || !save_if_plain(group_, index, offer, flags, base)) {
       window.set_paused(line != nullptr);
@@ -176,8 +179,8 @@ void LiveLane::save_plain_front(Waiting::Line& line) {
   for (; !line.empty() && window.is_next(line.first_key()) && !draft.full();
        group_.waiting.pop_front(line)) {
     if (const Ring* ring = line.leading_ring()) {
-      ring->prefetch(ring->first_key().seq + 2);
-      if (!save(ring->first_offer(), ring->front().base, ring->front().arrival)) break;
+      ring->prefetch(ring->first_key().seq + 3);
+      if (!save(ring->first_offer(), ring->first_base(), ring->front().arrival)) break;
     } else if (const Held& held = line.front();
                !held.is_plain() || !save(held.offer(), held.base, held.arrival)) {
       break;

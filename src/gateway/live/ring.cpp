@@ -49,12 +49,14 @@ bool Ring::grow(std::uint64_t span) {
   Ring old;
   old.slots_ =
       std::exchange(slots_, std::vector<Slot>(std::bit_ceil((span | (slots_min - 1)) + 1)));
+  old.bases_ = std::exchange(bases_, std::vector<Instant>(slots_.size()));
   old.values_ = std::exchange(values_, Bytes(slots_.size() * values_size_));
   old.bits_ = std::exchange(bits_, decltype(bits_)((slots_.size() + 63) / 64));
   old.mask_ = std::exchange(mask_, slots_.size() - 1);
   for (std::uint64_t seq = first_.seq - 1, left = count_; left > 0; --left) {
     seq = old.after(seq);
     slots_[seq & mask_] = old.slots_[seq & old.mask_];
+    bases_[seq & mask_] = old.bases_[seq & old.mask_];
     copy_values(values_.data() + (seq & mask_) * values_size_,
                 old.values_.data() + (seq & old.mask_) * values_size_, values_size_);
     bits_[word_of(seq)] |= std::uint64_t{1} << seq % 64;
@@ -69,11 +71,21 @@ bool Ring::add(const Offer& offer, std::uint32_t flags, Instant base, const Arri
   const std::uint64_t last = std::max(last_, seq);
   if (offer.key.session != first_.session || offer.values.size() != values_size_ ||
       has(offer.key) || (last - first > mask_ && !grow(last - first)) ||
-      (seq > first && slots_[before(seq) & mask_].base > base) ||
-      (seq < last && slots_[after(seq) & mask_].base < base)) {
+      (seq > first && bases_[before(seq) & mask_] > base) ||
+      (seq < last && bases_[after(seq) & mask_] < base)) {
     return false;
   }
-  slots_[seq & mask_] = {offer.time, base, offer.ticket, arrival, flags};
+  // Copied whole, these would go through memory that was just written, and stall on it.
+  Slot& slot = slots_[seq & mask_];
+  slot.time = offer.time;
+  slot.ticket = offer.ticket;
+  slot.arrival.earliest = arrival.earliest;
+  slot.arrival.latest = arrival.latest;
+  slot.arrival.unspooled = arrival.unspooled;
+  slot.arrival.origin = arrival.origin;
+  slot.arrival.sooner_by = arrival.sooner_by;
+  slot.flags = flags;
+  bases_[seq & mask_] = base;
   copy_values(values_.data() + (seq & mask_) * values_size_, offer.values.data(), values_size_);
   bits_[word_of(seq)] |= std::uint64_t{1} << seq % 64;
   ++count_;

@@ -11,7 +11,6 @@ class Ring {
  public:
   struct alignas(64) Slot {
     SensorTime time;
-    Instant base;
     std::uint64_t ticket = 0;
     Arrival arrival;
     std::uint32_t flags = 0;
@@ -33,6 +32,8 @@ class Ring {
   bool add(const Offer& offer, std::uint32_t flags, Instant base, const Arrival& arrival);
 
   const Slot& front() const { return slots_[first_.seq & mask_]; }
+  Instant first_base() const { return bases_[first_.seq & mask_]; }
+  std::size_t values_size() const { return values_size_; }
   Offer first_offer() const { return offer_of(first_.seq); }
   void pop_front();
 
@@ -46,17 +47,17 @@ class Ring {
                                                                   : after(spooled_through_);
          ; seq = after(seq)) {
       Slot& slot = slots_[seq & mask_];
-      visit(slot.arrival, offer_of(seq), slot.base);
+      visit(slot.arrival, offer_of(seq), bases_[seq & mask_]);
       are_spooled = are_spooled && slot.arrival.unspooled == never;
       if (are_spooled) spooled_through_ = seq;
       if (seq == last_) return;
     }
   }
 
-  // Fetches the place of this number, and that of the next.
+  // Fetches the place of this number.
   [[gnu::always_inline]] void prefetch(std::uint64_t seq) const {
     __builtin_prefetch(slots_.data() + (seq & mask_), 1);
-    __builtin_prefetch(slots_.data() + ((seq + 1) & mask_));
+    __builtin_prefetch(bases_.data() + (seq & mask_), 1);
     __builtin_prefetch(values_.data() + (seq & mask_) * values_size_, 1);
   }
 
@@ -87,6 +88,7 @@ class Ring {
   Uptime oldest_ = never;
   Uptime oldest_since_mark_ = never;
   std::vector<Slot> slots_;
+  std::vector<Instant> bases_;  // Apart, so that a record's neighbours cost no miss of the cache.
   Bytes values_;
   boost::container::small_vector<std::uint64_t, 1> bits_;  // Which numbers are here.
 };

@@ -42,7 +42,7 @@ bool Waiting::Line::lists(const Key& key) const {
 Held& Waiting::Line::front() const {
   if (!ring_is_first_) return *entries_[first_].held;
   if (!copy_) copy_ = std::make_unique<Held>();
-  *copy_ = Held(ring_.first_offer(), ring_.front().base, ring_.front().arrival);
+  *copy_ = Held(ring_.first_offer(), ring_.first_base(), ring_.front().arrival);
   return *copy_;
 }
 
@@ -68,7 +68,7 @@ void Waiting::Line::for_spool(bool all, Uptime arrived_by,
 inline void Waiting::Line::find_first() {
   const Entry* entry = first_ < entries_.size() ? &entries_[first_] : nullptr;
   ring_is_first_ = !ring_.empty() && (entry == nullptr || ring_.first_key().seq <= entry->key.seq);
-  hold_ = std::min(ring_.empty() ? end_of_time : ring_.front().base,
+  hold_ = std::min(ring_.empty() ? end_of_time : ring_.first_base(),
                    entry != nullptr ? entry->hold : end_of_time);
 }
 
@@ -176,7 +176,7 @@ FLATTENED Waiting::Line& Waiting::insert(std::uint32_t index, const Offer& offer
 FLATTENED void Waiting::pop_front(Line& line) {
   std::size_t bytes = 0;
   if (line.ring_is_first_) {
-    bytes = sizeof(Held) + line.ring_.first_offer().values.size();
+    bytes = sizeof(Held) + line.ring_.values_size();
     line.ring_.pop_front();
   } else {
     std::vector<Entry>& all = line.entries_;

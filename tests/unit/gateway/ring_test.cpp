@@ -38,7 +38,7 @@ TEST(Ring, GivesItsRecordsByNumberWhateverOrderTheyCameIn) {
       const Offer offer = ring.first_offer();
       ASSERT_EQ(std::tie(offer.key.seq, offer.ticket), std::tie(first, first));
       ASSERT_TRUE(std::ranges::equal(offer.values, Bytes(size, static_cast<std::uint8_t>(first))));
-      ASSERT_EQ(ring.front().base, base_of(first));
+      ASSERT_EQ(ring.first_base(), base_of(first));
       ASSERT_LE(ring.oldest(), came);
       ASSERT_GE(ring.oldest(), now - 50ms * depth);
       ring.pop_front();
