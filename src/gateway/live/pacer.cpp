@@ -61,7 +61,7 @@ constexpr double between_pictures = 7.0 / 4;
 
 // A seal that trails the clock by a long lateness gains little from being a few milliseconds
 // fresher, and an awaited one is cut at once anyway. See journal/untidy-traffic.md.
-constexpr int age_per_period = 3;
+constexpr int age_per_period = 2;
 
 // Each replica has one thread for all its writers. So they share 700 unawaited batches a second.
 constexpr Duration period_per_writer = 1400us;
@@ -117,8 +117,9 @@ Duration Pacer::plan_period(const Cut& cut) const {
   if (cut.seal < pictured_ + times(set, pictures_apart))
     wanted = times(set, wanted > times(set, pictures_apart) ? stretch_max : between_pictures);
   const Duration seal_age = context_.clock - std::max(cut.seal, context_.clock - 1h);
-  return std::clamp(std::max({wanted, cut.writers * period_per_writer, seal_age / age_per_period}),
-                    set, times(set, stretch_max));
+  return std::max(
+      std::clamp(std::max(wanted, cut.writers * period_per_writer), set, times(set, stretch_max)),
+      std::min((seal_age - set) / age_per_period, overdue_after_max()));
 }
 
 Duration Pacer::period(const State& state) const {
