@@ -211,8 +211,16 @@ Uptime Pacer::records_awaited_at(const State& state) const {
   const Duration slack = slack_behind(context_.clock, state.seal, state.lateness);
   if (state.held) return context_.now.steady + slack;
   if (state.awaited > context_.clock + 1s) return never;
+  const Instant clock = context_.clock;
+  const auto at = [&](Instant instant) { return context_.now.steady + (instant - clock); };
   const Instant from = state.awaited + std::max(seal_delay_ - seal_delay_margin, 0ns);
-  return context_.now.steady + (std::max(from, context_.clock + slack) - context_.clock);
+  if (clock < from) return at(from);
+  // One turn just before the lateness runs out leaves little to do then. More would gain nothing.
+  const Instant waited_out = state.awaited + state.lateness;
+  if (clock < waited_out - seal_delay_margin)
+    return at(std::min(clock + slack, waited_out - seal_delay_margin));
+  const bool awaits_clock = clock < waited_out && (slack > 0ns || seal_delay_ >= state.lateness);
+  return at(awaits_clock ? waited_out : clock + slack);
 }
 
 Uptime Pacer::next(const State& state) {
