@@ -349,10 +349,11 @@ Uptime LiveLane::on_turn() {
   const bool can_wait = !context_.policy.has_callers && group_.stream.is_open() &&
                         bytes_blocked_ == 0 &&
                         group_.stream.writer()->awaited() > gap_ends - group_.stream.lateness();
+  const Duration lateness = group_.stream.lateness();
+  const bool is_pressed = context_.policy.has_callers || !group_.stream.is_open() ||
+                          group_.stream.writer()->awaited() <= context_.clock - lateness;
   const Duration slack =
-      context_.policy.has_callers
-          ? 0ns
-          : slack_behind(context_.clock, group_.drafts.seal(), group_.stream.lateness());
+      is_pressed ? 0ns : slack_behind(context_.clock, group_.drafts.seal(), lateness);
   if (gap_ends != end_of_time && !can_wait)
     next = std::min(next, now + std::max(gap_ends - context_.clock, slack));
   return std::min(next, key_lookup_.on_turn(in_doubt));

@@ -207,7 +207,7 @@ bool Pacer::is_due(const State& state, Instant reachable_seal) {
 // A script's caller, a move or an effect may be waiting for any record.
 Uptime Pacer::records_awaited_at(const State& state) const {
   if (state.stuck_behind > behind_per_rest * held_period) return never;
-  if (state.prompt) return context_.now.steady;
+  if (state.prompt || state.awaited <= context_.clock - state.lateness) return context_.now.steady;
   const Duration slack = slack_behind(context_.clock, state.seal, state.lateness);
   if (state.held) return context_.now.steady + slack;
   if (state.awaited > context_.clock + 1s) return never;
@@ -219,8 +219,7 @@ Uptime Pacer::records_awaited_at(const State& state) const {
   const Instant waited_out = state.awaited + state.lateness;
   if (clock < waited_out - seal_delay_margin)
     return at(std::min(clock + slack, waited_out - seal_delay_margin));
-  const bool awaits_clock = clock < waited_out && (slack > 0ns || seal_delay_ >= state.lateness);
-  return at(awaits_clock ? waited_out : clock + slack);
+  return at(slack > 0ns || seal_delay_ >= state.lateness ? waited_out : clock);
 }
 
 Uptime Pacer::next(const State& state) {
