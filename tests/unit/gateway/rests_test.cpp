@@ -114,15 +114,17 @@ TEST_P(Rests, ACrowdCostsOneRowFromEachPeerForEachSealHoweverManyWrite) {
 }
 
 TEST_P(Rests, AReplicaThatDoesNotServeTheCrowdGetsOnlyHeartbeatsFromItsPeers) {
-  rows_from_peers = 0;
-  instants.clear();
-  rig.run_rounds(900, [&](std::uint64_t seq) {
+  const auto read_at_the_front = [&](std::uint64_t seq) {
     for (Station* gateway : gateways) gateway->send({sensor, seq, rig.now()});
     const Instant at = rig.now() + 3ms;
     const Read read{.id = ReadId(++reads), .query = PictureQuery{at}, .wait = 1s, .alone = true};
     rig.carry(reader.seat.peer, peer_of(NodeId{0}), {GroupId{}, ReadMessage(read)});
     instants[read.id] = at;
-  });
+  };
+  rig.run_rounds(100, read_at_the_front);  // It asks after each batch at first.
+  rows_from_peers = 0;
+  instants.clear();
+  rig.run_rounds(900, read_at_the_front);
   EXPECT_LE(rows_from_peers, 2 * 12);
   EXPECT_LE(worst_lag(), 4ms);
 }
