@@ -58,6 +58,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Many gateways](many-gateways.md) | How do hundreds of gateways share a group? | They seal ahead, and share short acks. |
 | [A link of finite width](a-link-of-finite-width.md) | Why did one blip stall a narrow link for good? | Repeats kept it full. Now only a reported gap is sent again, and the window follows the acks. |
 | [One list of holds](one-list-of-holds.md) | What keeps a seal back? | The least of a list of holds, each with a reason, which `status` prints. |
+| [Untidy traffic](untidy-traffic.md) | What do crowds of readers, deep reordering and repeats cost? | Mostly wake-ups. A crowd asks one replica, a long lateness gets fewer batches, and waiting records lie in a ring. |
 | [A calm turn](a-calm-turn.md) | What do a replica's policies, a pair and a crowd cost? | The policies cost little. A pair's cost was its look-ups, which now go by streak. A crowd's batches share one grid. |
 | [Waiting only for what can come](waiting-only-for-what-can-come.md) | Why did one dead PMU delay every picture? | All had one lateness. Now each has its own, a gap in a TCP stream is final, and a device may be away. |
 | [Who held the frontier](who-held-the-frontier.md) | How can `status` explain a stall that is over? | Batches name their hold, and replicas sample the lag and its holder. |
