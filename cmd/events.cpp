@@ -44,6 +44,7 @@ Result<> rank(Reading& reading, const std::vector<std::string>& conditions) {
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   reading->add_span(app);
+  reading->add_allow_lost(app);
   const auto conditions = std::make_shared<std::vector<std::string>>();
   app.add_option(
          "--where", *conditions,
@@ -57,6 +58,7 @@ Action define(CLI::App& app) {
       app.add_flag("--follow")
           ->description("Go on listing them as they happen, from T0 or from now")
           ->excludes(end)
+          ->excludes("--allow-lost")
           ->excludes("--with-late")
           ->excludes("--revision");
   const CLI::Option* ranks =

@@ -19,6 +19,7 @@ Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::records);
   app.remove_option(app.get_option("--derive"));
   reading->add_span(app);
+  reading->add_allow_lost(app);
   return [reading] { return list_gaps(*reading); };
 }
 

@@ -51,6 +51,7 @@ Result<> print_range(Reading& reading, const RangeArguments& given) {
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   reading->add_span(app);
+  reading->add_allow_lost(app);
   reading->add_long(app);
   const auto given = std::make_shared<RangeArguments>();
   given->is_long = app.get_option("--long");

@@ -10,6 +10,7 @@
 #include "client/conditions.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/late_notice.h"
+#include "frontend/lost_notice.h"
 #include "frontend/read_classes.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
@@ -104,6 +105,11 @@ void Reading::add_span(CLI::App& app, const std::string& start) {
   add_instant(app, "T1", "The end, which is included")->required();
 }
 
+void Reading::add_allow_lost(CLI::App& app) {
+  app.add_flag("--allow-lost", arguments_.allow_lost,
+               "Read instants that a restore or a forced recovery has lost as a gap");
+}
+
 void Reading::add_long(CLI::App& app) {
   app.add_flag("--long", is_long_, "A row for each sensor, time and channel");
 }
@@ -185,6 +191,9 @@ void Reading::print_later_names(Instant at) const {
 void Reading::print_late_notice(std::span<const Instant> instants,
                                 std::span<const std::string> conditions) {
   print_later_names(instants.back());
+  const std::string lost = describe_left_out(
+      spans_left_out(*reader_->dataset(), instants.front(), instants.back(), options_));
+  if (!lost.empty()) fmt::print(stderr, "{}\n", lost);
   const ReadOptions sources = sources_of(*reader_, instants.back(), options_, conditions);
   const std::string doubt = find_doubt_notice(*reader_, instants, sources).text();
   if (!doubt.empty()) fmt::print(stderr, "{}\n", doubt);

@@ -25,6 +25,7 @@ class Reading {
 
   // Adds --long.
   void add_long(CLI::App& app);
+  void add_allow_lost(CLI::App& app);
 
   // Checks the arguments but the instants.
   Result<> check();

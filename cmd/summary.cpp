@@ -47,6 +47,7 @@ Result<> print_summary(Reading& reading, std::uint32_t points,
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   reading->add_span(app);
+  reading->add_allow_lost(app);
   const auto points = std::make_shared<std::uint32_t>(1);
   app.add_option("--points", *points, "How many windows to cut the span into")
       ->type_name("N")

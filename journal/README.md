@@ -39,6 +39,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Two lanes and a spool](two-lanes-and-a-spool.md) | What keeps late records, duplicates and backlogs from holding every picture? | A door that turns them away, a lane of their own, and evidence in place of timeouts. It replaces much of the next two. |
 | [Writers with a spool](writers-with-a-spool.md) | How do `write`, Python and `serve` outlast an outage, and take line protocol? | As gateways with a slot, which answer once the spool is synced. |
 | [A feed of changes](a-feed-of-changes.md) | How does a program get every record once, late ones too? | By a cursor of one instant and key, which the consumer stores. |
+| [Reading a lost span as a gap](lost-as-a-gap.md) | How is a span read that crosses a restore? | The reader names the lost spans in each question, and nodes pass over them. |
 | [Judging an arrival once](judging-an-arrival-once.md) | When did a frame come, and what if two frames have one time? | Its uptime is stored with it, and every guess is deleted. The second frame takes a key from its contents. |
 | [One true verdict](one-verdict.md) | Why did a few records get two verdicts, a wrong one or none? | Some twenty rare faults, mostly where two faults met. `future` is now decided on arrival, and a standby hands untimed records to the writer. |
 | [Waiting for a cause](waiting-for-a-cause.md) | How long does an effect wait, and whom does it ask? | In the first gateway: until its cause is delivered or a timeout ends. It asks the cause's writer. |

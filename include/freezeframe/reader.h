@@ -99,6 +99,12 @@ struct ReadOptions {
 
   std::shared_ptr<reads::AskedAhead> ahead;  // The library's own, within one call.
 
+  // Instants that a restore or a forced recovery has lost are read as a gap, in which no sensor has
+  // a record, and are not refused. Off, since the answer then lacks records that were saved. Turn
+  // it on for a span that crosses such a loss. It has no gain in speed; see
+  // journal/lost-as-a-gap.md.
+  bool allow_lost = false;
+
   bool is_with_late() const { return with_late || revision; }
 };
 

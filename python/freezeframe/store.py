@@ -116,6 +116,7 @@ class Store:
     `derive` adds channels, as {"V": "rms(Va)"} or "V = rms(Va)". `aliases` renames those that
     match, as {"hz": "*_FREQ"}. `long` gives a row for each sensor, time and channel.
     `classes` reads, and waits for, only a class of sensors, or a list of them.
+    `allow_lost` reads the lost instants of a span as a gap, and warns of them.
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
     """
 
@@ -177,7 +178,7 @@ class Store:
         derive: Derive = (), classes: Classes = (),
         with_late: bool | None = None, revision: Instant | None = None,
         aliases: Derive = (), long: bool = False, every: Duration | None = None,
-        order: str = "time"
+        order: str = "time", allow_lost: bool = False
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`.
 
@@ -191,6 +192,7 @@ class Store:
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
         options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
+        options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         by_present_names = current_names and (_globs(sensors) or tags)
@@ -204,13 +206,14 @@ class Store:
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, current_names: bool = False, counts: bool = False,
         derive: Derive = (), classes: Classes = (), with_late: bool | None = None,
-        revision: Instant | None = None, aliases: Derive = ()
+        revision: Instant | None = None, aliases: Derive = (), allow_lost: bool = False
     ) -> Matrix:
         """That channel of each sensor that has it, in a row for each exact 1 / `rate` seconds."""
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channel, current_names, counts,
                            derive)
         options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
+        options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         return Matrix(source, span, rate, self._view(source, span[1], options, with_late, revision))
 
@@ -221,7 +224,7 @@ class Store:
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (), classes: Classes = (),
         with_late: bool | None = None, revision: Instant | None = None,
-        aliases: Derive = (), every: Duration | None = None
+        aliases: Derive = (), every: Duration | None = None, allow_lost: bool = False
     ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
 
@@ -236,6 +239,7 @@ class Store:
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
         options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
+        options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
         summary = read_summary(source, span, points, _step(every), options)
@@ -250,7 +254,7 @@ class Store:
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (), classes: Classes = (),
         with_late: bool | None = None, revision: Instant | None = None,
-        aliases: Derive = ()
+        aliases: Derive = (), allow_lost: bool = False
     ) -> Events:
         """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
         source = self._source(dataset)
@@ -258,6 +262,7 @@ class Store:
                            derive)
         options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         conditions = _texts(where)
+        options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision, conditions)
         return read_events(source, span, conditions, options)
@@ -267,12 +272,13 @@ class Store:
         self, start: Instant, end: Instant, *, where: str, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s", derive: Derive = (),
         classes: Classes = (), with_late: bool | None = None, revision: Instant | None = None,
-        aliases: Derive = ()
+        aliases: Derive = (), allow_lost: bool = False
     ) -> Table:
         """The sensors that met a condition such as "v? < 200", by how far each went past it."""
         source = self._source(dataset)
         options = _options(classes, wait, None, sensors, tags, derive=derive)
         options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
+        options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         return read_ranking(source, span, where,
                             self._view(source, span[1], options, with_late, revision, [where]))
@@ -318,7 +324,7 @@ class Store:
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, classes: Classes = (),
-        with_late: bool | None = None, revision: Instant | None = None
+        with_late: bool | None = None, revision: Instant | None = None, allow_lost: bool = False
     ) -> Table:
         """Where sensors missed reports, or their gateway was away.
 
@@ -328,6 +334,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names)
         options = source.with_read_classes(options)
+        options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         return read_gaps(source, span, self._view(source, span[1], options, with_late, revision),
                          self._shows_late(with_late) or revision is not None)

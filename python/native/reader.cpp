@@ -284,6 +284,11 @@ void bind_reader(py::module_& module) {
                                return options.revision ? std::optional(nanos(*options.revision))
                                                        : std::nullopt;
                              })
+      .def("allowing_lost",
+           [](ReadOptions options, bool allows) {
+             options.allow_lost = allows;
+             return options;
+           })
       .def("of_classes",
            [](ReadOptions options, std::vector<std::string> classes) {
              options.classes = std::move(classes);

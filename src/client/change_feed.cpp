@@ -64,6 +64,8 @@ Result<> check_change_options(const ChangeOptions& options) {
     return fail(ErrorCode::usage, "give an instant to start from or a cursor, and not both");
   if (!options.from && options.cursor.empty() && !options.follow)
     return fail(ErrorCode::usage, "give an instant to start from or a cursor, or follow");
+  if (read.allow_lost)
+    return fail(ErrorCode::usage, "a feed never passes over lost instants: start again after them");
   if (options.partition.number >= options.partition.count)
     return fail(ErrorCode::usage, "there is no such partition");
   if (!read.derive.empty() || read.current_names || read.is_with_late() || read.names_at ||

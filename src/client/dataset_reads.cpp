@@ -25,6 +25,7 @@ Result<> DatasetReads::fetch(Duration wait) {
   gatherer.update([&](Placement& placement) { placement.absorb(*catalog, *found); });
   version_ = catalog->version;
   dataset_ = {catalog, found};
+  gatherer.set_lost(found->lost_spans());
   return {};
 }
 

@@ -46,6 +46,7 @@ ReadTerms terms_of(const ReadOptions& options) {
   terms.classes.at = options.classes_at;
   terms.classes.by_groups = options.own_groups_only;
   terms.ahead = options.ahead;
+  terms.allows_lost = options.allow_lost;
   return terms;
 }
 
@@ -92,7 +93,8 @@ ReadOptions pace_of(const ReadOptions& options) {
           .classes = options.classes,
           .classes_at = options.classes_at,
           .own_groups_only = options.own_groups_only,
-          .ahead = options.ahead};
+          .ahead = options.ahead,
+          .allow_lost = options.allow_lost};
 }
 
 Result<> check_instant(Instant at) {

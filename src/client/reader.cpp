@@ -326,7 +326,8 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& given,
                     .counts = true,
                     .classes = options.classes,
                     .classes_at = options.classes_at.value_or(to),
-                    .ahead = options.ahead};
+                    .ahead = options.ahead,
+                    .allow_lost = options.allow_lost};
   if (found.dataset->find(choice->sensors.back()) == nullptr)
     return fail(ErrorCode::usage, "`rates_of` lacks sensor {}", raw(choice->sensors.back()));
   TRY(follow_class_changes(*this, *choice->dataset, to, deadline, plain));

@@ -1,8 +1,11 @@
 #include "frontend/lost_notice.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "frontend/gap_notice.h"
+#include "text/time_text.h"
 
 namespace freezeframe {
 
@@ -10,6 +13,25 @@ std::string LostNotice::text() const {
   if (!sensors) return "it was not checked for lost records: " + why_not.message;
   return sentence_naming(*sensors,
                          "last reported before a lost span ended, and may be out of date");
+}
+
+std::vector<LostSpan> spans_left_out(const Dataset& dataset, Instant from, Instant to,
+                                     const ReadOptions& options) {
+  std::vector<LostSpan> spans;
+  for (const auto& [after, through] : dataset.lost_spans()) {
+    const LostSpan part{std::max(after, from), std::min(through, to)};
+    if (options.allow_lost && part.after < part.through) spans.push_back(part);
+  }
+  return spans;
+}
+
+std::string describe_left_out(std::span<const LostSpan> spans) {
+  std::string text;
+  for (const auto& [after, through] : spans) {
+    text += fmt::format("{} ({}, {}]", text.empty() ? "lost instants were read as a gap:" : ",",
+                        format_instant(after), format_instant(through));
+  }
+  return text;
 }
 
 Instant lost_through_by(const Dataset& dataset, Instant at) {

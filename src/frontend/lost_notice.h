@@ -23,6 +23,13 @@ LostNotice find_lost_notice(Reader& reader, const Picture& picture, const ReadOp
 LostNotice find_lost_notice(Reader& reader, Instant from, Instant to, Duration step,
                             const ReadOptions& options);
 
+// The parts of (from, to] that a read with these options takes for a gap.
+std::vector<LostSpan> spans_left_out(const Dataset& dataset, Instant from, Instant to,
+                                     const ReadOptions& options);
+
+// A sentence for people. Empty if there are none.
+std::string describe_left_out(std::span<const LostSpan> spans);
+
 // The end of the last lost span that had ended by then, or `beginning_of_time`.
 Instant lost_through_by(const Dataset& dataset, Instant at);
 

@@ -25,6 +25,9 @@ void add(std::vector<Notice>& notices, std::string_view kind, std::string text,
 void add_common(std::vector<Notice>& notices, Reader& reader, std::span<const Instant> instants,
                 const ReadOptions& options, std::span<const std::string> conditions,
                 Caller caller) {
+  add(notices, "lost",
+      describe_left_out(
+          spans_left_out(*reader.dataset(), instants.front(), instants.back(), options)));
   const ReadOptions sources = sources_of(reader, instants.back(), options, conditions);
   const DoubtNotice doubt = find_doubt_notice(reader, instants, sources);
   add(notices, "in_doubt", doubt.text(), doubt.sensors);

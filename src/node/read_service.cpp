@@ -363,8 +363,9 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     return refuse(ticket, ErrorCode::overloaded, "too many large reads are waiting for the disk");
   }
   const auto* scan = std::get_if<RangeQuery>(&read.query);
-  const bool waits_its_turn = scan != nullptr && scan->after && !is_node(ticket.peer) &&
-                              !running_.contains(job) && !turns_.admits(ticket.peer, now_);
+  const bool waits_its_turn = scan != nullptr && scan->after && !scan->is_of_a_feed &&
+                              !is_node(ticket.peer) && !running_.contains(job) &&
+                              !turns_.admits(ticket.peer, now_);
   if (!waits_its_turn && running_.insert(job).second) {
     running_bytes_ += bytes;
     const std::uint64_t labels = context_.replica.current()->settings.labels_version;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/fail.h"
+#include "log/spans.h"
 #include "reader/asked_ahead.h"
 #include "reader/given_way.h"
 #include "reader/late.h"
@@ -29,6 +30,15 @@ constexpr unsigned refusals_of_a_stall = 8;
 bool is_wide_picture(const Query& query, const ReadTerms& terms) {
   return terms.wide && std::holds_alternative<PictureQuery>(query) && !terms.replica &&
          !terms.frontier_only;
+}
+
+// A picture in a gap is that of the gap's start.
+void leave_out(const std::vector<Hold>& lost, Query& query) {
+  if (std::vector<Hold>* left_out = left_out_of(query)) *left_out = lost;
+  auto* picture = std::get_if<PictureQuery>(&query);
+  if (picture == nullptr || picture->last_only) return;
+  const auto span = std::ranges::lower_bound(lost, picture->at, {}, &Hold::to);
+  if (span != lost.end()) picture->at = std::min(picture->at, span->from);
 }
 
 class PlainReceiver final : public Receiver {
@@ -62,6 +72,15 @@ void Gatherer::gather(Query query, const ReadTerms& terms,
   gather(std::move(query), terms, std::make_shared<PlainReceiver>(std::move(done)));
 }
 
+void Gatherer::set_lost(std::span<const LostSpan> spans) {
+  std::vector<Hold> lost;
+  for (const auto& [after, through] : spans) {
+    if (after < through) lost.push_back({after, through});
+  }
+  const std::lock_guard lock(mutex_);
+  lost_ = storage::merged(std::move(lost));
+}
+
 void Gatherer::attempt(Request request) {
   if (++request.attempts > attempts_max) {
     return request.receiver->finish(fail(ErrorCode::unavailable, "the groups keep changing"));
@@ -69,6 +88,7 @@ void Gatherer::attempt(Request request) {
   std::vector<SensorId> unasked;
   Result<Parts> parts = update([&](Placement& known) {
     request.version = known.version();
+    if (request.terms.allows_lost) leave_out(request.lost = lost_, request.query);
     if (goes_by_membership(request.query, request.terms))
       unasked = known.membership().prepare(request.query, request.terms.classes, request.reach);
     return unasked.empty() ? known.plan(request.query, request.terms.classes, request.reach)
@@ -291,9 +311,11 @@ void Gatherer::finish_or_seek_rivals(Request request, Parts parts) {
 void Gatherer::refresh_and_retry(Request request, Error error) {
   ++request.refreshes;
   dispatcher_.refresh_within(request.terms, [this, request, error = std::move(error)] {
-    if (update([](Placement& known) { return known.version(); }) != request.version) {
-      return attempt(request);
-    }
+    const bool has_news = update([&](Placement& known) {
+      return known.version() != request.version ||
+             (request.terms.allows_lost && lost_ != request.lost);
+    });
+    if (has_news) return attempt(request);
     if (error.code == ErrorCode::lost && request.refreshes < refreshes_before_lost) {
       return refresh_and_retry(request, error);
     }

@@ -65,6 +65,9 @@ class Gatherer {
   void gather(Query query, const ReadTerms& terms, std::shared_ptr<Receiver> receiver);
   void gather(Query query, const ReadTerms& terms, std::function<void(Result<Parts>)> done);
 
+  // For the reads that allow them.
+  void set_lost(std::span<const LostSpan> spans);
+
   Dispatcher& dispatcher() { return dispatcher_; }
 
   // Each scan holds one of these, so its `use_count` tells how many share the reader's memory.
@@ -81,7 +84,8 @@ class Gatherer {
     bool sought_rivals = false;
     bool asked_laggard = false;
     Reach reach;
-    unsigned fetches = 0;  // Of the catalogue, for a change of class.
+    unsigned fetches = 0;    // Of the catalogue, for a change of class.
+    std::vector<Hold> lost;  // What the latest attempt left out.
   };
   struct Attempt;
 
@@ -101,6 +105,7 @@ class Gatherer {
   Dispatcher& dispatcher_;
   std::mutex mutex_;
   Placement placement_;
+  std::vector<Hold> lost_;                      // Rising, and apart.
   std::atomic<unsigned> refused_in_a_row_ = 0;  // Wide pictures, for a group that was behind.
   std::atomic<GroupId> laggard_{};              // The last such group.
   const std::shared_ptr<const void> scan_ticket_ = std::make_shared<char>();

@@ -36,6 +36,7 @@ struct ReadTerms {
   // is given longer, since its first word waits behind those.
   std::optional<NodeId> first_choice;
   std::shared_ptr<AskedAhead> ahead;  // If its call has sent some questions already.
+  bool allows_lost = false;           // The catalogue's lost spans are a gap.
 };
 
 }  // namespace freezeframe::reads

@@ -64,6 +64,8 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
             .raw = format == "raw",
             .arrow = format == "arrow"};
   read.options = TRY(arguments.parse(zone));
+  if (read.options.allow_lost && shape != Shape::rows)
+    return fail(ErrorCode::usage, "`allow_lost` is only for a read of a span");
   if (read.options.wait > timing::request_wait_max)
     return fail(ErrorCode::usage, "the wait may be at most 60s");
   if (bytes_of_new_names(read.options) > new_name_bytes_max)

@@ -46,6 +46,8 @@ Result<> serve_export(Call& call) {
   if (call.query.has("format") || call.query.has("counts"))
     return fail(ErrorCode::usage, "an export takes neither `format` nor `counts`");
   const unsigned line_frequency = TRY(call.query.take_number("line_frequency")).value_or(0);
+  if (call.query.has("allow_lost"))
+    return fail(ErrorCode::usage, "an export is whole, so it takes no `allow_lost`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   const Allowance::Share turn = TRY(call.site.exports_in_progress.take(call.response.guest_name));
   const Files files = TRY(files_of(read, line_frequency));

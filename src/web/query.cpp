@@ -47,6 +47,7 @@ Result<ReadArguments> Query::take_read_arguments() {
   arguments.aliases = take_all("alias");
   arguments.counts = TRY(take_flag("counts"));
   arguments.with_late = TRY(take_flag("with_late"));
+  arguments.allow_lost = TRY(take_flag("allow_lost"));
   arguments.revision = take("revision").value_or("");
   arguments.wait = take("wait").value_or(arguments.wait);
   arguments.replica = TRY(take_number("replica"));

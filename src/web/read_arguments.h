@@ -22,6 +22,7 @@ struct ReadArguments {
   std::vector<std::string> derive;
   std::vector<std::string> classes;
   std::vector<std::string> aliases;
+  bool allow_lost = false;
 
   // `zone` is as for Moments.
   Result<ReadOptions> parse(const std::string& zone = {}) const;

@@ -51,6 +51,10 @@ Result<> add_span_headers(const Read& read, Response& response) {
 }
 
 void add_notice_headers(const Read& read, Response& response) {
+  if (const auto lost = spans_left_out(*read.reader->dataset(), read.instants.front(),
+                                       read.instants.back(), read.options);
+      !lost.empty())
+    response.headers.emplace_back("Freezeframe-Lost-Spans", std::to_string(lost.size()));
   const LateNotice notice = find_late_notice(*read.reader, read.instants, read.options);
   response.headers.emplace_back(
       "Freezeframe-Sensors-With-Late-Records",

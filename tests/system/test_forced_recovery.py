@@ -1,15 +1,17 @@
 """After a forced recovery, every instant has its old answer or is `lost`."""
 
+import json
 import re
 import signal
 import time
+from typing import Any
 
 import pytest
 from harness import Cluster, eventually
 from nodes import kill_nodes, settle, start_nodes
 from python_package import freezeframe
 from usage import (MakeCluster, digest, digests, import_text, loaded, nanos, now, picture, place,
-                   rows, save, shifted)
+                   rows, save, shifted, sleep_until)
 
 LOST = "exit 4"
 
@@ -78,6 +80,48 @@ def test_a_stale_survivor_changes_no_answer(make_cluster: MakeCluster) -> None:
     restored = make_cluster(groups=1)
     restored("restore", "--from", vault)
     check(restored)
+
+
+def test_a_span_that_crosses_a_loss_can_be_read_with_a_gap(make_cluster: MakeCluster) -> None:
+    def read(command: str, *args: object) -> list[Any]:
+        done = cluster(command, *args, "--allow-lost", "--json")
+        assert "lost instants were read as a gap" in done.stderr
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    cluster = make_cluster(groups=2)
+    place(cluster, "meter", 0)
+    place(cluster, "breaker", 1)
+    start = now()
+    for sensor in "meter", "breaker", "breaker":
+        save(cluster, sensor, 1)
+        cluster("verify", "now")
+    cluster.kill(5, signal.SIGTERM)
+    save(cluster, "breaker", 2)
+    inside = save(cluster, "meter", 3)  # Its group still has this one.
+    kill_nodes(cluster, 3, 4)
+    start_nodes(cluster, 5)
+    [(after, through)] = recover(cluster)
+    eventually(lambda: cluster.json("dataset", "list", "--json")["datasets"][0]["lost"])
+    sleep_until(through, 0.01)
+    save(cluster, "meter", 4)
+    end = save(cluster, "breaker", 5)
+
+    sides = rows(cluster, "range", start, after) + rows(cluster, "range", through, end)
+    values = [each["values"]["v"] for each in sides]
+    assert values[:2] == [1, 1] and values[-2:] == [4, 5]
+    assert read("range", start, end) == read("range", start, end, "--with-late") == sides
+    assert read("range", inside, end) == sides[-2:] and read("range", start, inside) == sides[:-2]
+    assert [each["values"]["w"] for each in read("range", start, end, "--derive", "w = -v")] == [
+        -value for value in values]
+    assert sum(each["count"] for each in read("summary", start, end, "--points", 7)) == len(sides)
+    for first in start, inside:
+        assert [each["value"] for each in read("events", first, end, "--where", "v > 1")] == [4, 5]
+    read("gaps", inside, end)
+    with pytest.warns(freezeframe.DataWarning, match="read as a gap"):
+        store = freezeframe.connect(cluster.file)
+        table = store.range(nanos(start), nanos(end), allow_lost=True).to_pandas()
+    assert list(table["v"]) == values
+    cluster("range", start, end, expect=4)
 
 
 def test_the_mark_needs_no_directory(make_cluster: MakeCluster) -> None:

@@ -12,7 +12,7 @@ from slow_links import from_afar
 from tiers import (SENSORS, Site, Written, answers, await_cut, await_eviction, fill, listing,
                    local_blocks, site)
 from usage import (EXPIRED, MakeCluster, digest, import_text, nanos, now, picture, place, record,
-                   save, shifted, verdict)
+                   rows, save, shifted, verdict)
 
 __all__ = ["site"]
 
@@ -51,6 +51,10 @@ def test_a_new_cluster_attaches_to_the_tier(site: Site, make_store: MakeStore) -
     assert verdict(new, keyed) == "saved"
     stamp = save(new, "quiet", 5, seq=7)
     assert [each["values"]["v"] for each in picture(new, stamp, "--sensors", "quiet")] == [5]
+    across = (written.early, stamp, "--sensors", "quiet", "--allow-lost")
+    values = [each["values"]["v"] for each in rows(new, "range", *across)]
+    assert values[-1] == 5 and 4 not in values
+    assert rows(new, "summary", *across)[0]["count"] == len(values)
     assert nanos(new.json("extent", "--json")["first"]) < nanos(written.early)
 
 

@@ -215,6 +215,29 @@ class ScanOfRuns : public testing::TestWithParam<DatasetKind>, public reads::Dis
   int spoilt = 0;
 };
 
+TEST_P(ScanOfRuns, PassesOverLostSpans) {
+  for (int round = 0; round < 40; ++round) {
+    RangeQuery query = any_query();
+    Records expected = expected_of(query);
+    for (Instant end = Traffic::start; query.left_out.size() < 3;) {
+      const Instant from = end + 1ns + 250us * below(400);
+      end = from + 1ns + 250us * below(200);
+      query.left_out.push_back({from, end});
+    }
+    std::vector<std::uint32_t> kept;
+    for (std::uint32_t row = 0; row < expected.size(); ++row) {
+      const Instant at = expected.stamp[row];
+      const auto has_it = [&](const Hold& lost) { return lost.from < at && at <= lost.to; };
+      if (std::ranges::none_of(query.left_out, has_it)) kept.push_back(row);
+    }
+    expected = in_order(expected, kept);
+    const Records given = with_ties_by_content(scan(query, RangeOrder::time));
+    ASSERT_EQ(given.size(), expected.size());
+    ASSERT_TRUE(encoded(given) == encoded(expected));
+  }
+  EXPECT_GT(pages_of_runs, 0);
+}
+
 TEST_P(ScanOfRuns, AsksEveryReplicaAtOnceAndGivesTheRange) {
   check_scans(40);
   check_scans_until(
