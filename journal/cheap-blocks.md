@@ -2,6 +2,8 @@
 
 **The problem.** Rewriting and hashing cost about 330 ns a record for three copies on `real-fleet`, on an AMD machine. The budget is 150. [Tuning](the-second-block-format.md) had gained 6%.
 
+[Rewriting from memory](rewriting-from-memory.md) came later, and has both designs in a running cluster.
+
 **The outcome.** **The budget is missed.** Each replica still rewrites, in a new order, and nothing is hashed on the live path. That costs 0.76 to 0.84 of what it did, which would be about 260 ns.
 Two fifths of what is left is the kernel's. One rewriter would not meet the budget either, as a fetched block is still written, scrubbed and freed three times.
 

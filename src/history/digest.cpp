@@ -32,9 +32,11 @@ void multiply(Word& word, std::uint64_t factor) {
   word *= factor;
 }
 
-#if defined(__x86_64__) && !defined(__clang__)
+// Only where VECTORISED makes the code that these are inlined into.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__) && \
+    !defined(__SANITIZE_ADDRESS__)
 // On Intel's recent cores this instruction also waits for the old value of its result's register.
-// The compiler would give all chains the same one, and hashing would take three times as long.
+// The compiler would give all chains the same one, and so make them wait for each other.
 [[gnu::target("arch=x86-64-v4")]] inline void multiply(LanesOf<std::uint64_t, 8>& word,
                                                        std::uint64_t factor) {
   asm("vpmullq %1, %0, %0" : "+v"(word) : "v"(LanesOf<std::uint64_t, 8>{} + factor));

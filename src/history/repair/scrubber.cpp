@@ -18,7 +18,8 @@ Duration rest_after_pass(std::uint64_t bytes) {
 }
 
 // A disk that spoils what it is given shows that in any few files. So new blocks are checked at
-// 500 kB/s, after a burst of 2 MB, and the others wait for a pass. See journal/cheap-blocks.md.
+// 500 kB/s, after a burst of 2 MB, and the others wait for a pass. See
+// journal/rewriting-from-memory.md.
 constexpr Duration time_per_sampled_byte = 2us;
 constexpr Duration sampling_burst = 4s;
 

@@ -143,9 +143,8 @@ TEST(Column, OfFourBytesComesBackUnderEveryPredictorAndWidth) {
 }
 
 TEST(Column, OfFourBytesCrossesZeroInFewBits) {
-  std::vector<std::int32_t> samples;
-  for (int i = 0; i < 128; ++i) samples.push_back(i % 2 == 0 ? 3 : -4);
-  samples.resize(samples.size() + row_slack);
+  std::vector<std::int32_t> samples(128 + row_slack);
+  for (std::size_t i = 0; i < 128; ++i) samples[i] = i % 2 == 0 ? 3 : -4;
   EXPECT_LT(packed({reinterpret_cast<const std::uint8_t*>(samples.data()), 4, 4}, 128).size(), 90);
 }
 
