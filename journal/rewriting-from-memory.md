@@ -20,7 +20,7 @@ The AMD machine has no AVX-512. So rows marked AVX2 ran a copy of the program th
 | `tidewater` with rewriting, AVX2 | 294 | 199 | 875 | 775 | 2.3 | 2.3 |
 | `wide-area`, three groups, overloaded | 703 | 225 | 2,477 | 1,995 | 1,040 | 172 |
 
-Each row is one run. "After" also has that hour's other changes, which moved the live threads' samples by under 1% in the first three rows. Earlier builds had upkeep at 0.73 to 0.81 of before, in three runs. In the last row, rewriting may have been behind.
+Each row is one run. "After" also has that hour's other changes, which moved the live threads' samples by under 1% in the first three rows. Earlier builds had upkeep at 0.73 to 0.86 of before, in four runs. In the last row, rewriting may have been behind.
 
 | The replay, AVX2, three runs | Before | After |
 |---|---|---|
@@ -48,6 +48,7 @@ The changes were made together. Each one's gain is read from the profiles of its
 | Floats' bounds are compared as floats | 11 | 7 |
 | The hash: a run's first word is mixed once, and with AVX-512 no chain waits for another's register | 46 | 32 |
 | `vzeroupper` after a checksum, which GCC 12 had left out. SSE code stalled after each long one, on Intel, in every process. | 8 | 1 |
+| Each write of a block ends on a multiple of 256 kB. These are the replay's `fleet` on ext4, for one copy. It gains nothing in memory. | 58, 57, 59 | 56, 55, 55 |
 | A product in six instructions of AVX2, for seven | Level on Intel, where one of them counts twice | Perhaps a tenth of the hash on AMD; not timed |
 
 **The costs.** A busy node's heap is about 40 MB in place of 21. A batch is not checked again while it waits in memory, for about 2 s, so a stray bit there spoils that replica's block, as one in the rewriter's own memory always could.
@@ -86,7 +87,7 @@ Commit 149509d3 has this design, with its model, and 5d676807 reverts it. For ea
 | A node's heap, MB | 39 | 50 |
 
 It saves 1.6 to 1.8%. The third row is probably the fetcher's longer log outgrowing the batches in memory, and without it the saving would be near 3%.
-But it sends a fifth more bytes into each group, between sites too, and the AMD machine's kernel costs twice as much beside its arithmetic. In one run with the cores full, it saved nothing: peers that are behind make no offers in time.
+But it sends a fifth more bytes into each group, between sites too, and the AMD machine's kernel costs twice as much beside its arithmetic. In one run with the cores full, it saved nothing, probably as peers that are behind make no offers in time.
 The checker found no wrong answer. The design had no test of its own, and was not run in the simulator or under faults.
 
 ## Tried or measured, and not taken
@@ -95,7 +96,6 @@ The checker found no wrong answer. The design had no test of its own, and was no
 |---|---|
 | Turn rows into the hash's columns with no copy between | Level with AVX2, and 5% of the hash with AVX-512 |
 | Write a new block over an expired one | A page takes 1,280 ns in place of 2,330 in memory, and 1,550 in place of 2,000 on ext4 with a cold cache. That is up to 12 ns. It needs a way to know that no reader or hard link has the old file, and a minute's worth of spares. |
-| End each write of a block on a multiple of 256 kB | A fifth of the kernel's time on ext4, in a small program, and nothing in memory |
 | Map the log | 400 ns a page in place of 700. Keeping the batches does better, with no signal for a disk's error. |
 
 **The next design to try:** two replicas hash, and the third packs with their slices' digests, and checks that its block gets their name. That needs the offers above but no transfer, and would save about 23 ns with AVX2.

@@ -88,8 +88,16 @@ std::vector<ByteSpan> TreeFileWriter::last_parts(std::size_t count) const {
 }
 
 Result<> TreeFileWriter::write_some(const Folder& folder) {
+  // A write that ends on a multiple of this lets the kernel cache the file in large pieces.
   constexpr std::size_t bytes_at_once = 256 << 10;
-  return bytes_.size() < bytes_at_once ? Result<>() : write_all(folder);
+  if (bytes_.size() < bytes_at_once) return {};
+  const ByteSpan past = ByteSpan(bytes_).last(bytes_.size() % bytes_at_once);
+  const Bytes rest(past.begin(), past.end());
+  bytes_.resize(bytes_.size() - rest.size());
+  TRY(write_all(folder));
+  bytes_.assign(rest.begin(), rest.end());
+  part_start_ = bytes_.size();
+  return {};
 }
 
 Result<> TreeFileWriter::write_all(const Folder& folder) {
