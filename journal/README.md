@@ -95,6 +95,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Rewriting the log into blocks](rewriting-into-blocks.md) | Why did rewriting double a node's CPU? | It decoded, sorted and hashed everything again. Blocks are now made from streaks. |
 | [The second format of block](the-second-block-format.md) | Would a new format make rewriting three times cheaper? | No: packing is under a fifth of it. One with a page for each channel serves scans. |
 | [Cheap blocks](cheap-blocks.md) | Should each replica rewrite, or only one? | Each, a sensor at a time, with no hashing on the live path. One rewriter would save about 15% of it. |
+| [Rewriting from memory](rewriting-from-memory.md) | Can rewriting meet its budget, or should a replica fetch its peers' block? | It costs about 0.7 of what it did, which misses the budget. Fetching was built, and saved under 2% of the fleet's CPU. |
 | [Scans send stored runs](scans-send-stored-runs.md) | Can a scan keep up with a column store? | With DuckDB, yes, if readers decode. Reads of a few milliseconds still lose. |
 | [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
 | [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
