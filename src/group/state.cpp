@@ -33,12 +33,6 @@ bool ReplicaState::intact() const {
          (vote.overruled || std::ranges::all_of(vote.accepted->streams, accounted_for));
 }
 
-bool ReplicaState::far_behind() const {
-  const Epoch* epoch = rows.latest_epoch();
-  return epoch != nullptr && !contains(epoch->view.members, self) &&
-         rows.stable(epoch->term) > store.settled() + timing::far_behind;
-}
-
 bool ReplicaState::holds_cuts(const Config& config) const {
   return std::ranges::all_of(config.streams, [this](const Stream& stream) {
     return store.held(stream.id).count >= stream.cut.count && !differs_from_cut(stream);

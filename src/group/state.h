@@ -81,9 +81,6 @@ struct ReplicaState {
 
   Term accepted_term() const { return vote.accepted ? vote.accepted->term : Term{}; }
 
-  // The members are getting on without this replica, and it has much to fetch.
-  bool far_behind() const;
-
   bool holds_cuts(const Config& config) const;
 
   // It has as many batches as the stream's cut, but not the same ones.

@@ -229,18 +229,6 @@ void Node::take_leave(Now now) {
 
 Uptime Node::on_turn(Now now) { return schedule_.on_turn(now); }
 
-// A replica that catches up takes several times its share of a core.
-bool Node::on_live_path() const {
-  bool catching_up = false;
-  for (const auto& [id, group] : schedule_.active()) {
-    const protocol::Replica* replica = group->replica();
-    if (id == directory_group || replica == nullptr) continue;
-    if (!replica->state().far_behind()) return true;
-    catching_up = true;
-  }
-  return !catching_up;
-}
-
 std::map<GroupId, ReplicaStatus> Node::status(Now now) const {
   std::map<GroupId, ReplicaStatus> statuses;
   for (const auto& [id, group] : groups_) statuses[id] = group->status(now);

@@ -45,7 +45,6 @@ class Node final : public Machine {
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override;
   Uptime on_turn(Now now) override;
-  bool on_live_path() const override;
 
   // The process is about to end. Its replicas stop, so that their peers can vouch for their disks.
   void take_leave(Now now);

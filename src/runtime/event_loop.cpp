@@ -43,8 +43,7 @@ class EventLoop::State final : public Network {
                   [this](std::string_view request) {
                     return answer_monitoring_request(request, monitoring, endpoint);
                   }),
-        interposer(hooks.network ? hooks.network() : nullptr),
-        is_node_(options.node.has_value()) {
+        interposer(hooks.network ? hooks.network() : nullptr) {
     if (interposer) interposer->network = this;
   }
 
@@ -65,13 +64,12 @@ class EventLoop::State final : public Network {
     machine_ = interposer ? interposer.get() : &machine;
     Uptime due = long_ago;
     while (!stopping) {
-      take_input(due);
+      const Uptime woke = take_input(due);
       due = take_turns();
       transport.flush();
       if (ring) ring->add({.time = now().wall, .step = EventRing::Step::flushed});
-      priority.set_needed(is_node_ || machine.on_live_path());
-      priority.set_catching_up(is_node_ && !machine.on_live_path());
-      priority.review(now_.steady);
+      priority.set_needed(machine.on_live_path());
+      priority.review(woke);
       endpoint.has_live_priority = priority.held();
       if (!must_be_heard) due = std::min(due, workers.lend_priority(now_.steady, priority.held()));
     }
@@ -131,12 +129,14 @@ class EventLoop::State final : public Network {
   }
 
   // A machine judges its peers by the clock, so it must first see all that came before that time.
-  void take_input(Uptime due) {
+  // Returns when the wait ended.
+  Uptime take_input(Uptime due) {
     const Uptime began = now_.steady;
     const Uptime woke = wait_and_dispatch(has_local_work() ? long_ago : due);
     if (now_.steady - std::min(woke, std::max(due, began)) > timing::pause_suspected) {
       wait_and_dispatch(long_ago);
     }
+    return woke;
   }
 
   void do_local_work() {
@@ -162,7 +162,6 @@ class EventLoop::State final : public Network {
     }
   }
 
-  bool is_node_;
   std::optional<LockWatch> lock_watch_;
   Machine* machine_ = nullptr;
   Now now_ = now();

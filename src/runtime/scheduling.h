@@ -25,33 +25,29 @@ class LivePriority {
 
   // Call it between pieces of work. A thread that takes a whole core would starve the machine, so
   // it loses the priority until it is quieter. On a full machine it would then be the one to
-  // starve, so one that must be heard keeps it, and gives way to its equals after each piece.
-  void review(Uptime now) {
-    if (now >= next_review_) review_now(now);
-    if (shares_ || (held_ && catching_up_)) sched_yield();
-  }
+  // starve, so one that must be heard keeps it.
+  //
+  // P10. The kernel lets each of equal priority run for 100 ms, so ten that are behind would keep a
+  // gateway from their core for its whole grace. One that has not slept gives way much sooner.
+  void review(Uptime began);
 
   // A thread that is off the live path for now gives the priority up, so as not to delay the rest.
   void set_needed(bool needed);
-
-  // One that works off a backlog keeps it, and gives way to its equals after each piece. Without
-  // it, it would never catch up on a full machine, however much its group came to need it.
-  void set_catching_up(bool catching_up) { catching_up_ = catching_up; }
 
   bool held() const { return held_; }
 
  private:
   void review_now(Uptime now);
-  void set(bool wanted);
+  void set(bool wanted, bool roams = false);
   void pin(std::optional<int> cpu);
 
   std::function<int()> cpu_;
   std::optional<int> pinned_to_;
   bool must_be_heard_;
-  bool shares_ = false;
   bool held_ = false;
   bool needed_ = true;
-  bool catching_up_ = false;
+  Uptime ended_ = long_ago;  // The last piece of work.
+  Uptime runs_since_;
   Uptime reviewed_;
   Uptime next_review_ = never;
   Duration cpu_time_{};

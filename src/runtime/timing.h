@@ -81,8 +81,11 @@ constexpr Duration rest_that_clears_debt = 20ms;
 // A worker's job seldom takes this long unless it waits for a core, and a grace is far longer.
 constexpr Duration review_loan_every = 10ms;
 
-// About as long as a long turn of a live thread.
-constexpr Duration borrower_runs_for = 1ms;
+// A thread with the live priority gives way to its equals after about as long as a long turn.
+constexpr Duration gives_way_after = 1ms;
+
+// A shorter wait between two turns has found input ready, and has left the core to nobody.
+constexpr Duration shortest_sleep = 20us;
 
 // Locks are held for microseconds, and one that is ready to run gets a core within a few turns.
 constexpr Duration brief_loan = 2ms;

@@ -89,11 +89,12 @@ class WorkerThreads::Thread {
     std::optional<LivePriority> priority;
     if (lane == Lane::log || must_be_heard) priority.emplace(nullptr, must_be_heard);
     while (std::optional<Job> job = next()) {
+      const Uptime began = priority ? steady_now() : never;
       job->work();
       job->work = nullptr;  // Here, since closing a removed file can take long.
       if (job->done) mailbox.post(std::move(job->done));
       --unfinished_;
-      if (priority) priority->review(steady_now());
+      if (priority) priority->review(began);
     }
   }
 
