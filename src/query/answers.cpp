@@ -24,7 +24,8 @@ Result<Records> picture_between(Sources& sources, BatchReader& reader, const Pic
   const std::vector<SensorId> sought = latest.blank_after(query.at);
   for (const BatchRef& batch : sources.batches) {
     if (latest.least_stamp(sought) > batch.stamps.greatest) break;
-    latest.offer(*TRY(reader.view(batch)), query.at, query.sensors);
+    latest.offer(*TRY(sources.caches->picture_batches.view(reader, batch)), query.at,
+                 query.sensors);
   }
   if (latest.least_stamp(sought) <= sources.before.at) {
     const auto before = TRY(sources.before.load(reader.may_block()));
@@ -51,11 +52,13 @@ Result<Records> picture_at(Sources& sources, BatchReader& reader, const PictureQ
   // Newest first, so that most records of the other batches lose at a glance.
   std::ranges::sort(sources.batches, std::greater(),
                     [](const BatchRef& batch) { return batch.stamps.greatest; });
+  sources.caches->picture_batches.keep_only(sources.batches);
   if (sources.after) return picture_between(sources, reader, query);
   Latest latest = start_from(*TRY(sources.before.load(reader.may_block())), query);
   Records newcomers;
   for (const BatchRef& batch : sources.batches) {
-    latest.offer(*TRY(reader.view(batch)), query.at, query.sensors, newcomers);
+    latest.offer(*TRY(sources.caches->picture_batches.view(reader, batch)), query.at, query.sensors,
+                 newcomers);
   }
   latest.admit(newcomers);
   return std::move(latest).rows();

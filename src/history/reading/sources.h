@@ -2,6 +2,7 @@
 #pragma once
 
 #include "history/late/late_file.h"
+#include "history/reading/picture_batches.h"
 #include "history/sections.h"
 #include "wire/query.h"
 
@@ -10,6 +11,7 @@ namespace freezeframe::storage {
 class BlockTotals;
 
 struct Caches {
+  PictureBatches picture_batches;
   FileCache<Outline> tree;
   FileCache<LateDetails> late;
   FileCache<Bounds> roots;

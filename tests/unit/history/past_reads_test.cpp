@@ -158,6 +158,22 @@ TEST(PastReads, APictureInTheLogNeedsNoWorkerIfTheKernelHasIt) {
   }
 }
 
+TEST(PastReads, PicturesOfOneBatchReadItOnce) {
+  Rig rig;
+  plain::feed(rig, 20);
+  const auto batch_size = plain::batch(6).body.size();
+  const auto bytes_read_for = [&](Instant at) {
+    const std::uint64_t before = rig.disk.bytes_read();
+    Records picture;
+    const auto answer = std::get<PictureAnswer>(rig.ask(PictureQuery{at}).value().body);
+    EXPECT_TRUE(decode_records(answer.records.span(), picture));
+    EXPECT_EQ(picture.stamp.at(raw(plain::busy)), at);
+    return rig.disk.bytes_read() - before;
+  };
+  const std::uint64_t first = bytes_read_for(start + 5250us);
+  EXPECT_LT(bytes_read_for(start + 5500us) + batch_size, first);
+}
+
 TEST(PastReads, APictureDoesNotWaitForRanges) {
   Rig rig;
   plain::feed(rig, 100);
