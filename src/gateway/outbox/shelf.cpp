@@ -1,6 +1,7 @@
 // How an outbox's batches go to the spool, leave memory, and come back.
 #include "base/check.h"
 #include "gateway/outbox/outbox.h"
+#include "gateway/records/saved_verdicts.h"
 #include "gateway/spool/spool.h"
 
 namespace freezeframe::gateway {
@@ -16,12 +17,11 @@ constexpr std::size_t windows_read_ahead = 8;
 
 // Straight from the batch, since putting them back in a draft would cost as much again.
 void report_saved(Context& context, GroupId group, const StoredEntry& entry, Instant seal) {
-  Result<SpoolBody> saved = entry.decode();
-  CHECK(saved.has_value(), "a batch that passed its checksum decodes");
-  if (saved->records.empty()) return;
-  drop_own_flags(saved->records);
-  context.scratch.all_saved.resize(saved->records.size(), Verdict::saved);
-  context.report({saved->records, context.scratch.all_saved, saved->tickets, group, seal});
+  const Result<BatchView> view = BatchView::of_body(entry.stored.batch);
+  CHECK(view.has_value(), "a batch that passed its checksum decodes");
+  thread_local std::vector<std::uint64_t> tickets;
+  list_tickets(entry.stored, tickets);
+  if (!tickets.empty()) gateway::report_saved(context, group, seal, *view, tickets);
 }
 
 }  // namespace
@@ -91,8 +91,7 @@ bool Outbox::spool(Cut& cut, Uptime rewritten_as) {
     if (table.size() == 0 && body.empty()) continue;
     Parcel parcel = draft.label_of(table);
     parcel.drained = cut.seal_before;
-    parcel.extent =
-        context_.spool->write(group_, parcel, table, {body, draft.body_order()}, rewritten_as);
+    parcel.extent = context_.spool->write(group_, parcel, table, body, rewritten_as);
     if (!parcel.extent) return false;
     cut.spooled_as = context_.spool->rewriting() ? rewritten_as : parcel.arrival.unspooled;
     parcel.arrival.unspooled = never;

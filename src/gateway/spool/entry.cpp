@@ -31,23 +31,35 @@ Result<Bytes> read_exactly(File& file, std::uint64_t& offset, std::size_t size,
 }
 
 // Notes what the batch does not carry, by the batch's rows.
-void go_by_batch(const SavingBatch& batch, const RunTable& records, StoredBody& stored) {
-  CHECK(batch.order.size() == records.size(), "a batch saves every record of its table");
-  stored.batch = batch.body;
+void go_by_batch(const RunTable& records, StoredBody& stored) {
   const bool any_before_due = records.any_has(came_before_due);
   if (stored.effects.empty() && !any_before_due) return;
   const std::vector<Token> causes = std::exchange(stored.causes, {});
   const std::vector<std::uint32_t> effects = std::exchange(stored.effects, {});
+  const std::vector<std::uint32_t> order = records.order();
   std::vector<bool> is_effect(records.size());
   for (const std::uint32_t row : effects) is_effect[row] = true;
   for (std::uint32_t row = 0; row < records.size(); ++row) {
-    const std::uint32_t own = batch.order[row];
+    const std::uint32_t own = order[row];
     if (any_before_due && (records.record(own).flags & came_before_due) != 0)
       stored.before_due.push_back(row);
     if (!is_effect[own]) continue;
     for (const std::uint32_t& effect : std::ranges::equal_range(effects, own)) {
       stored.causes.push_back(causes[&effect - effects.data()]);
       stored.effects.push_back(row);
+    }
+  }
+}
+
+void fold_tickets(std::span<const std::uint64_t> tickets, StoredBody& stored) {
+  stored.tickets.reserve(tickets.size());
+  stored.counts.reserve(tickets.size());
+  for (const std::uint64_t ticket : tickets) {
+    if (!stored.tickets.empty() && stored.tickets.back() == ticket) {
+      ++stored.counts.back();
+    } else {
+      stored.tickets.push_back(ticket);
+      stored.counts.push_back(1);
     }
   }
 }
@@ -81,44 +93,49 @@ void estimate_arrivals(SpoolBody& body, Duration max_skew) {
 
 }  // namespace
 
-void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
+void list_tickets(const StoredBody& stored, std::vector<std::uint64_t>& tickets) {
+  tickets.resize(std::reduce(stored.counts.begin(), stored.counts.end(), std::size_t{0}));
+  auto next = tickets.begin();
+  for (std::size_t run = 0; run < stored.counts.size(); ++run)
+    next = std::fill_n(next, stored.counts[run], stored.tickets.at(run));
+}
+
+void encode_entry(SpoolLabel label, RunTable& records, const SharedBytes& batch,
                   std::vector<bool>& named, Records& scratch, Bytes& out) {
-  StoredBody stored{
-      .causes = records.causes(), .effects = records.effects(), .arrivals = records.arrivals()};
-  std::vector<std::uint64_t> tickets;
-  records.list_tickets(tickets);
-  for (std::size_t row = 0; row < tickets.size(); ++row) {
-    const std::uint64_t ticket = tickets[batch.body.empty() ? row : batch.order[row]];
-    if (stored.tickets.empty() || stored.tickets.back() != ticket) {
-      stored.tickets.push_back(ticket);
-      stored.counts.push_back(0);
-    }
-    ++stored.counts.back();
-  }
+  StoredBody stored{.causes = records.causes(),
+                    .effects = records.effects(),
+                    .arrivals = records.arrivals(),
+                    .batch = batch};
   for (const SensorId sensor : records.sensors()) {
     if (raw(sensor) >= named.size()) named.resize(raw(sensor) + 1);
     if (named[raw(sensor)]) continue;
     named[raw(sensor)] = true;
     label.sensors.push_back(sensor);
   }
-  if (batch.body.empty()) {
+  if (batch.empty()) {
+    std::vector<std::uint64_t> tickets;
+    records.list_tickets(tickets);
+    fold_tickets(tickets, stored);
     Bytes table;
     records.copy_to(scratch);
     encode_records(scratch, table);
     stored.records = SharedBytes(std::move(table));
   } else {
-    go_by_batch(batch, records, stored);
+    fold_tickets(records.tickets(), stored);
+    go_by_batch(records, stored);
   }
-  const Bytes body = serialize(stored);
+  // The body is encoded in its place, and the label, whose size is known, afterwards.
+  const std::size_t start = out.size();
+  const std::size_t body_start = start + entry_head_size + serialize(label).size();
+  out.resize(body_start);
+  codec::Writer(out).put(stored);
   label.count = static_cast<std::uint32_t>(records.size());
-  label.body_size = static_cast<std::uint32_t>(body.size());
-  label.body_checksum = checksum(body);
+  label.body_size = static_cast<std::uint32_t>(out.size() - body_start);
+  label.body_checksum = checksum(ByteSpan(out).subspan(body_start));
   const Bytes encoded_label = serialize(label);
-  codec::Writer writer(out);
-  writer.put(static_cast<std::uint32_t>(encoded_label.size()));
-  writer.put(checksum(encoded_label));
-  for (const Bytes* part : {&encoded_label, &body})
-    out.insert(out.end(), part->begin(), part->end());
+  store(&out[start], static_cast<std::uint32_t>(encoded_label.size()));
+  store(&out[start + sizeof(std::uint32_t)], checksum(encoded_label));
+  std::ranges::copy(encoded_label, &out[start + entry_head_size]);
 }
 
 Result<SpoolLabel> read_label(File& file, std::uint64_t& offset) {
@@ -163,9 +180,7 @@ Result<SpoolBody> StoredEntry::decode() const {
       !is_in_span(body.machine_started)) {
     return fail(ErrorCode::damaged, "an entry is malformed");
   }
-  for (std::size_t run = 0; run < stored.tickets.size(); ++run) {
-    body.tickets.insert(body.tickets.end(), stored.counts[run], stored.tickets[run]);
-  }
+  list_tickets(stored, body.tickets);
   return body;
 }
 

@@ -78,6 +78,9 @@ struct StoredBody {
   std::vector<std::uint32_t> before_due;  // Its rows with that flag, which no batch carries.
 };
 
+// One for each row. Of an entry that this run wrote, or that has been decoded.
+void list_tickets(const StoredBody& stored, std::vector<std::uint64_t>& tickets);
+
 // It has passed its checksums, and its records are still encoded.
 struct StoredEntry {
   SpoolLabel label;
@@ -86,15 +89,10 @@ struct StoredEntry {
   Result<SpoolBody> decode() const;
 };
 
-// The body of a batch that saves a table's records, and the table's row for each of its own.
-struct SavingBatch {
-  SharedBytes body;
-  std::span<const std::uint32_t> order;
-};
-
-// Fills in the label's fields for the body. If `batch` has a body, that stands for the records.
-// `named` marks by id the sensors that the file has. `scratch` is borrowed.
-void encode_entry(SpoolLabel label, RunTable& records, const SavingBatch& batch,
+// Fills in the label's fields for the body. `batch`, unless it is empty, is the body that the
+// records have been encoded as, and stands for them. `named` marks by id the sensors that the file
+// has. `scratch` is borrowed.
+void encode_entry(SpoolLabel label, RunTable& records, const SharedBytes& batch,
                   std::vector<bool>& named, Records& scratch, Bytes& out);
 
 // These block, and move `offset` past what they have read.

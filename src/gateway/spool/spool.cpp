@@ -146,7 +146,7 @@ void Spool::describe(GatewayStatus& status) const {
 }
 
 std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunTable& records,
-                                        const SavingBatch& batch,
+                                        const SharedBytes& batch,
                                         std::optional<Uptime> rewritten_as) {
   const bool refused_before = std::exchange(refused_, true);
   if (context_.now.steady < retry_at_) {
@@ -179,11 +179,11 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   stored.life = context_.dataset->life;
   stored.heard_after = file->heard_after;
   const std::size_t before = file->pending.size();
-  std::vector<std::uint32_t> order;
+  file->pending.reserve(file->last_write + file->last_write / 2);
   const bool in_runs = label.is_long && suits_runs(records);
   encode_entry(std::move(stored), records,
-               in_runs ? encode_runs(records, context_.scratch.sheets, order) : batch,
-               file->sensors, context_.scratch.content.saved, file->pending);
+               in_runs ? encode_runs(records, context_.scratch.sheets) : batch, file->sensors,
+               context_.scratch.content.saved, file->pending);
   SpoolExtent extent{file, file->size, file->pending.size() - before};
   file->size += extent.size;
   file->newest = context_.now.steady;
@@ -271,6 +271,7 @@ void Spool::end_trouble() {
 
 void Spool::start_write(const FilePtr& file) {
   const SharedBytes bytes(std::exchange(file->pending, {}));
+  file->last_write = bytes.size();
   const std::uint64_t offset = file->size - bytes.size();
   const auto job = [&disk = disk_, path = file->path, offset, bytes]() -> Result<> {
     return TRY(offset == 0 ? disk.create(path) : disk.open(path))->write(offset, bytes.span());

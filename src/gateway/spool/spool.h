@@ -41,6 +41,7 @@ struct SpoolFile {
   Uptime heard_at;           // The same, in case the clock is moved.
   End end = End::removed;
   Bytes pending;
+  std::size_t last_write = 0;     // In bytes.
   std::vector<bool> sensors;      // By id: those that its entries have named.
   Duration sensors_correction{};  // As in its last label, if it is an earlier run's.
 };
@@ -133,7 +134,7 @@ class Spool {
   // records. If they are what a batch saves, its body stands for them. In a rewriting, a later run
   // orders it by `rewritten_as`, if that is given, and otherwise by its oldest record.
   std::optional<SpoolExtent> write(GroupId group, const Parcel& label, RunTable& records,
-                                   const SavingBatch& batch = {},
+                                   const SharedBytes& batch = {},
                                    std::optional<Uptime> rewritten_as = {});
 
   // Starts to bring back a parcel's bytes. True once that has ended.

@@ -9,8 +9,8 @@ namespace freezeframe::gateway {
 // Whether that form keeps all that is known of these records.
 bool suits_runs(const RunTable& records);
 
-// `order` is filled, and is borrowed by the result. Nothing may be added to the table afterwards.
-SavingBatch encode_runs(RunTable& records, SheetWriter& sheets, std::vector<std::uint32_t>& order);
+// Nothing may be added to the table afterwards.
+SharedBytes encode_runs(RunTable& records, SheetWriter& sheets);
 
 // For an entry that this run wrote. False if it is not in that form, and then nothing has changed.
 bool add_runs(const StoredBody& stored, RunTable& table, Layouts& layouts);

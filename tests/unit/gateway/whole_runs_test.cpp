@@ -82,11 +82,10 @@ TEST_P(WholeRuns, TheirKeysAreListedExactly) {
 TEST_P(WholeRuns, ComeBackFromTheSpoolUnchanged) {
   const ByTicket before = contents(table);
   SheetWriter sheets;
-  std::vector<std::uint32_t> order;
   std::vector<bool> named;
   Records scratch;
   Bytes bytes;
-  encode_entry({}, table, encode_runs(table, sheets, order), named, scratch, bytes);
+  encode_entry({}, table, encode_runs(table, sheets), named, scratch, bytes);
   MemoryDisk disk;
   const std::shared_ptr<File> file = disk.create("entry").value();
   ASSERT_TRUE(file->write(0, bytes));
