@@ -38,11 +38,14 @@ void CauseReports::watch(Peer asker, StreamId stream, const Key& key, bool may_b
 void CauseReports::on_turn(Now now) {
   if (streams_.empty()) return;
   const bool sweeps = now.steady >= sweep_at_;
-  if (sweeps) sweep_at_ = now.steady + timing::await_lasts;
+  if (sweeps) sweep_at_ = now.steady + timing::recent_cause;
   const std::optional<Row> row = context_.replica.provisional_row(beginning_of_time);
   for (auto& [stream, watched] : streams_) {
-    if (sweeps)
-      std::erase_if(watched.keys, [&](const auto& each) { return each.second.at <= now.steady; });
+    if (sweeps) {
+      std::erase_if(watched.keys, [&, seal = context_.history.held(stream).seal](const auto& each) {
+        return each.second.at <= now.steady || each.second.at_seal <= seal;
+      });
+    }
     if (row && row->held(stream) > watched.searched && !watched.reading && !watched.keys.empty() &&
         are_possible()) {
       read(stream, watched, row->epoch.term);
@@ -76,15 +79,27 @@ void CauseReports::report(const Batch& batch, Watched& watched, const Term& term
   if (!view) return;
   const RunningSum sum = context_.history.sum_at(batch.stream, batch.number);
   std::map<Peer, CauseNews> news;
-  std::erase_if(watched.keys, [&](const auto& each) {
-    const auto& [key, asker] = each.first;
-    const std::optional<Record> record = (*view)->find(key);
-    if (record) {
-      news[asker].synced.push_back(
-          {key, record->stamp, term, {batch.stream, batch.number}, sum, content_of(*record)});
+  // A backlog has thousands of keys and small batches, so the two are walked together by sensor.
+  for (const Sheet& sheet : (*view)->sheets()) {
+    auto each = watched.keys.begin();
+    for (std::size_t nth = 0; each != watched.keys.end(); ++nth) {
+      nth = sheet.lower_bound(each->first.first.sensor, nth);
+      if (nth == sheet.size()) break;
+      const Streak streak = sheet[nth];
+      const Key last = streak[streak.count - 1].key;
+      for (each = watched.keys.lower_bound({streak[0].key, Peer{}});
+           each != watched.keys.end() && each->first.first <= last;) {
+        const auto& [key, asker] = each->first;
+        const std::optional<Record> record = (*view)->find(key);
+        if (record) {
+          news[asker].synced.push_back(
+              {key, record->stamp, term, {batch.stream, batch.number}, sum, content_of(*record)});
+        }
+        each = record ? watched.keys.erase(each) : std::next(each);
+      }
+      each = watched.keys.lower_bound({Key{streak.sensor}, Peer{}});
     }
-    return record.has_value() || batch.seal >= each.second.at_seal;
-  });
+  }
   for (auto& [asker, message] : news)
     context_.network.send(asker, {context_.group, KeyMessage{std::move(message)}});
 }

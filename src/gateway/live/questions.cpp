@@ -12,9 +12,10 @@ namespace {
 // waiting for those.
 constexpr std::size_t questions_max = 1 << 14;
 
-// A stall leaves thousands. Reviewing those in every turn would leave little time to end it.
-constexpr std::size_t questions_few = 256;
-constexpr Duration rest_per_question = 500ns;
+// A stall leaves thousands, and each turn lets only a few links of their chains go. So a turn
+// passes over those whose records have yet to be judged, and all are reviewed only this often.
+constexpr std::size_t questions_few = 32;
+constexpr Duration rest_per_question = 10us;
 
 // While look-ups are awaited, it reads on to this much, and this much more as time passes.
 constexpr std::size_t look_up_bytes = 8 << 20;
@@ -64,14 +65,18 @@ void Questions::add(NodeId via, const AskWriter& ask) {
   const Uptime now = asked_at_ = context_.now.steady;
   causes_.on_question();
   for (std::size_t nth = 0; nth < ask.keys.size(); ++nth) {
-    const std::pair id(Route{via, ask.asker}, ask.keys[nth]);
     const bool detailed = nth < ask.details.size();
     const AskWriter::Detail detail =
         detailed ? ask.details[nth] : AskWriter::Detail{0ns, true, true, never};
-    if (questions_.size() >= (detail.urgent ? 2 : 1) * questions_max && !questions_.contains(id))
+    Question asked{.key = ask.keys[nth], .route = {via, ask.asker}};
+    if (questions_.size() >= (detail.urgent ? 2 : 1) * questions_max &&
+        !places_.contains(asked.id())) {
       continue;
-    const auto [entry, is_new] = questions_.try_emplace(id);
-    Question& question = entry->second;
+    }
+    const auto [place, is_new] = places_.try_emplace(asked.id(), questions_.size());
+    if (is_new) questions_.push_back(std::move(asked));
+    Question& question = questions_[place->second];
+    question.waits_at.reset();
     if (is_new) ++tally_.questions;
     if (is_new || detailed) question.age = std::clamp<Duration>(detail.age, 0ns, 24h);
     question.expires_at = now + Causes::question_lasts;
@@ -126,23 +131,32 @@ void Questions::follow_look_ups() {
 Uptime Questions::review() {
   insist();
   follow_look_ups();
-  if (context_.now.steady < rests_until_) return rests_until_;
-  if (questions_.size() > questions_few)
-    rests_until_ = context_.now.steady + rest_per_question * questions_.size();
+  const bool reviews_all =
+      questions_.size() <= questions_few || context_.now.steady >= review_all_at_;
+  if (reviews_all) review_all_at_ = context_.now.steady + rest_per_question * questions_.size();
+  const Instant drained = group_.backlog.drained();
   wanted_batch_ = 0;
   input_wanted_for_ = end_of_time;
   Uptime next = never;
   std::map<Route, WriterNews> news;
-  for (auto entry = questions_.begin(); entry != questions_.end();) {
-    auto& [id, question] = *entry;
+  for (std::size_t place = 0; place < questions_.size();) {
+    Question& question = questions_[place];
+    if (!reviews_all && question.waits_at &&
+        (question.in_line || drained < context_.clock_at(question.due_by)) &&
+        group_.sensors.is_new(*question.waits_at, question.key)) {
+      next = std::min(next, review_all_at_);
+      ++place;
+      continue;
+    }
+    question.waits_at.reset();
     // Only a turn's clock is read after the message came. The process may have paused in between.
     if (const auto age = std::exchange(question.age, {}))
       question.due_by = context_.now.steady - *age + group_.stream.lateness();
-    const auto its_news = [&, &route = id.first]() -> WriterNews& { return news[route]; };
+    const auto its_news = [&]() -> WriterNews& { return news[question.route]; };
     const bool done = context_.now.steady >= question.expires_at ||
-                      (group_.stream.opened() && answer(id.second, question, its_news));
+                      (group_.stream.opened() && answer(question.key, question, its_news));
     if (!done && question.due_by > context_.clock_read_at) next = std::min(next, question.due_by);
-    entry = done ? questions_.erase(entry) : std::next(entry);
+    done ? remove(place) : void(++place);
   }
   for (auto& [route, each] : news) {
     each.asker = route.second;
@@ -162,6 +176,15 @@ Uptime Questions::review() {
     context_.network.send(peer_of(route.first), {group_.id, KeyMessage{std::move(each)}});
   }
   return next;
+}
+
+void Questions::remove(std::size_t place) {
+  places_.erase(questions_[place].id());
+  if (place + 1 < questions_.size()) {
+    questions_[place] = std::move(questions_.back());
+    places_[questions_[place].id()] = place;
+  }
+  questions_.pop_back();
 }
 
 // The oldest effect of all is always read on for, so groups never wait for each other. But one that
@@ -264,6 +287,7 @@ bool Questions::answer(const Key& key, Question& question,
     }
   }
   if (question.in_line || !sensors.is_ready(*index) || (is_new && !overdue && !passed)) {
+    if (is_new && !question.urgent) question.waits_at = index;
     const bool with_chain = question.in_line && !question.behind_others;
     if (repeated)
       question.chain_told = news().held.emplace_back(held(key, with_chain ? line : nullptr)).chain;
@@ -291,6 +315,7 @@ WriterNews::Held Questions::held(const Key& key, const Waiting::Line* line) cons
 
 void Questions::on_closed() {
   questions_.clear();
+  places_.clear();
   acked_.clear();
 }
 

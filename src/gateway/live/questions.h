@@ -3,6 +3,8 @@
 // once.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "gateway/group_state.h"
 #include "gateway/live/acked_verdicts.h"
 #include "gateway/live/causes.h"
@@ -49,16 +51,24 @@ class Questions {
  private:
   using Route = std::pair<NodeId, Peer>;
 
+  using Id = std::tuple<NodeId, Peer, SensorId, std::uint32_t, std::uint64_t>;
+
   struct Question {
+    Id id() const { return {route.first, route.second, key.sensor, key.session, key.seq}; }
+
+    Key key;
+    // Its sensor's index, if the last answer was to wait for a key that had yet to be judged.
+    std::optional<std::uint32_t> waits_at;
+    Uptime due_by;         // An on-time cause has reached this gateway by then.
+    bool in_line = false;  // The record is known to wait here.
+    Route route;
     std::optional<Duration> age;  // Of its effect, until the next review dates that.
-    Uptime due_by;                // An on-time cause has reached this gateway by then.
     Uptime arrived;               // Its effect, by the asker's clock.
     Uptime expires_at;
     bool repeated = false;  // The asker wants a sign of life.
     bool urgent = false;
     bool holds_seal = false;
     bool behind_others = false;
-    bool in_line = false;  // The record is known to wait here.
     Instant urgent_for;
     std::vector<Key> chain_told;
     std::uint64_t reported_from = UINT64_MAX;  // The replicas watch this batch, and later ones.
@@ -78,6 +88,7 @@ class Questions {
   bool remembers() const;
   void insist();
   void follow_look_ups();
+  void remove(std::size_t place);
   bool reads_on_for(const Question& question) const;
   bool is_overdue(const Question& question) const;
   bool has_a_new_chain(const Key& key, const Question& question, const Waiting::Line* line) const;
@@ -89,7 +100,8 @@ class Questions {
   GroupState& group_;
   Causes& causes_;
   AckedVerdicts acked_;
-  std::map<std::pair<Route, Key>, Question> questions_;
+  std::vector<Question> questions_;
+  boost::unordered_flat_map<Id, std::size_t> places_;
   std::uint64_t wanted_batch_ = 0;
   Instant input_wanted_for_ = end_of_time;
   Instant oldest_effect_ = end_of_time;
@@ -102,7 +114,7 @@ class Questions {
   bool come_slowly_ = false;
   Uptime acked_at_ = long_ago;
   Uptime asked_at_ = long_ago;
-  Uptime rests_until_ = long_ago;
+  Uptime review_all_at_ = long_ago;
 };
 
 }  // namespace freezeframe::gateway
