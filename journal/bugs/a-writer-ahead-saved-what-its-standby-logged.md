@@ -7,7 +7,7 @@
 **Cause.** A correction follows its gateway's clock, so the writer's base times were 400 ms later than the standby's. The replicas took its batches only as their time came. The standby logs a record once the frontier
 has passed its own base time by twice `correction_max`, and the writer's batch was then still to be taken. [An earlier fix](a-standby-with-a-wrong-clock-logged-early.md) had covered only a standby whose own clock is wrong.
 
-**Fix.** Such a writer keeps the frontier about `max_skew` ahead of a right clock. While it is over half of that ahead, a gateway logs such a record of another's sensor only ten minutes later.
+**Fix.** Such a writer keeps the frontier about `max_skew` ahead of a right clock. While it has been over half of that ahead in the last half second, a gateway logs such a record of another's sensor only ten minutes later. At first only the present lead counted, but that dips between two batches.
 
 **Test.** `BothOfAPair.AStandbyLogsNothingThatAWriterWhoseClockIsAheadHasSent`.
 

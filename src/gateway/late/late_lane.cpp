@@ -31,6 +31,9 @@ constexpr Duration rival_outwaited = 1min;
 // slow.
 constexpr Duration writer_ahead_max = 10min;
 
+// The frontier falls back towards the clock between two of such a writer's batches.
+constexpr Duration lead_remembered = 500ms;
+
 // By then a standby that keeps up has logged a record that the frontier has passed.
 constexpr Duration miss_age_max = 1s;
 
@@ -331,8 +334,9 @@ bool LateLane::log(const Item& item, Instant frontier) {
   Duration margin = put_off;
   // The writer's clock may be far ahead, and its corrections with it. Then the replicas take its
   // batches only as their time comes, which keeps the frontier about `max_skew` ahead of them.
+  if (frontier > context_.clock + context_.dataset->max_skew / 2) ahead_at_ = context_.now.steady;
   if (!shared && !group_.sensors.is_ready(item.index) &&
-      frontier > context_.clock + context_.dataset->max_skew / 2) {
+      context_.now.steady < ahead_at_ + lead_remembered) {
     margin += writer_ahead_max;
   }
   if (item.base + margin > frontier) return false;

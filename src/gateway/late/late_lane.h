@@ -94,6 +94,7 @@ class LateLane {
   std::map<Key, Uptime> handed_at_;  // Lately.
   Uptime ask_at_ = long_ago;
   Uptime retry_at_ = long_ago;
+  Uptime ahead_at_ = long_ago;  // When the frontier was last seen far ahead of the clock.
 };
 
 }  // namespace freezeframe::gateway
