@@ -28,7 +28,13 @@ The core learns two things of a sensor, through `Intake::expect`, and knows noth
 - A concentrator is one device, so it is away only as a whole.
 - The simulator does not call `expect`. Unit tests on its rig do, and so does `bench`'s event `silence`.
 
-## A pair gives nobody up unasked
+## A pair gives a device up together
 
-The audit broke P10 in both of its runs with seed 6. It keeps frames from one gateway of a pair for over a second, while the other hears them. That gateway gave the device up, and the first frame that it heard again was late, though the device had never stopped. One gateway's silence is not the device's, so a pair's default is `"never"`.
-A dead unit thus still costs a pair its lateness. To mend that, the standby would have to tell the writer which devices it hears.
+The audit broke P10 in both of its runs with seed 6. It keeps frames from one gateway of a pair for over a second, while the other hears them. That gateway gave the device up, and the first frame that it heard again was late, though the device had never stopped. One gateway's silence is not the device's, so a pair's default was at first `"never"`, and a dead unit cost a pair its lateness.
+
+Now the standby tells the writer which sensors it still awaits, through a replica, ten times a second. The writer gives up only the others. The word lapses after a second in which the group has acked, so neither an outage nor a pause ends it, and a writer that is left alone is as prompt as a lone one.
+
+| Option | Why not |
+|---|---|
+| The standby lists what it has given up, which is mostly nothing | A standby that started after a unit died has never heard of it, and would keep it awaited for good. Runs of ids are as short. |
+| The standby lists the sensors whose records it has had to log | That comes a lateness too late for a connection that breaks, and later still for a tracked clock. |

@@ -1,7 +1,8 @@
-/* The ceiling on a group's clocks (C1, C2). A clock is right or far ahead, and any may change at
+/* The ceiling on a group's clocks (C1, C2, C5). A clock is right or far ahead, and any may change at
  * any time, a client's too. No jump lasts long enough to be followed (C3). A client may be away.
  * A node that restarts recalls its ceiling, and one that reboots does not. A start hears all three.
  * Links are slow: a peer's clock or ceiling may seem slow by its trip, and so set a ceiling low.
+ * A replica whose clock is beneath the ceiling goes by that, if the client's clock is there too.
  */
 
 #include "notation.pml"
@@ -16,6 +17,7 @@
 #define ONLY_ITS_OWN_RECALLED   8
 #define HEIR_RECALLS_NOTHING    9
 #define ALLOWANCE_HAS_NO_BOUND  10
+#define CLIENT_PASSES_CEILING   11
 
 #define STARTS_AGAIN 1
 
@@ -67,7 +69,9 @@ inline apply() {
      anchored = anchored | BIT(who); began = 1;
      low = low | !IN(who, kept & ~kept_low) << who;
      high = high | (MIDDLE_IS_AHEAD || IN(who, kept_high)) << who
-  :: op == Seal -> sealed_ahead = IN(who, ahead) && (IN(who, high) || BUG == WALL_CLOCK_ALONE)
+  :: op == Seal ->
+     sealed_ahead = (IN(who, ahead) && (IN(who, high) || BUG == WALL_CLOCK_ALONE)) ||
+       (!away && IN(CLIENT, ahead) && (IN(who, high) || BUG == CLIENT_PASSES_CEILING))
   fi;
   low = low & ~high;
   CHECK(ceiling_never_falls, (low & kept & ~kept_low) == 0 && (kept_high & anchored & ~high) == 0);

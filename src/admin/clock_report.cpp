@@ -91,6 +91,7 @@ std::optional<Holdup> held_by_clocks(const Group& group, const GroupStatus& stat
 
 std::vector<std::string> clock_warnings(const Survey& survey) {
   Offenders jumped;
+  Offenders fallen;
   Offenders behind;
   for (const auto& [id, status] : survey.status) {
     const ReplicaStatus* best = best_informed(status);
@@ -103,6 +104,7 @@ std::vector<std::string> clock_warnings(const Survey& survey) {
     for (const auto& [node, replica] : status) {
       if (!is_verified(replica)) continue;
       if (replica.clock_jump > jump_shown) jumped.add(node, replica.clock_jump);
+      if (-replica.clock_jump > jump_shown) fallen.add(node, -replica.clock_jump);
       if (replica.clock + difference_shown < latest) behind.add(node, latest - replica.clock);
     }
   }
@@ -112,6 +114,10 @@ std::vector<std::string> clock_warnings(const Survey& survey) {
         "ahead of the time that its groups have kept, and they do not follow a jump. Set it right; "
         "or, if it is right, {}",
         if_the_jump_is_right)));
+  }
+  if (!fallen.nodes.empty()) {
+    warnings.push_back(fallen.describe(
+        "behind the time that its groups have kept, which their writers bear out. Set it right"));
   }
   if (!behind.nodes.empty()) warnings.push_back(behind.describe("behind a peer's"));
   return warnings;

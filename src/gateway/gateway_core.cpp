@@ -420,7 +420,7 @@ std::size_t Core::count_groups() const {
 // True if the clock was moved.
 bool Core::read_clock(Now now) {
   const OwnClock::Reading reading = clock_.read(now, heard_through_, context_.dataset->max_skew);
-  context_.now = now;
+  context_.now = clock_.witnessed(now);
   context_.clock = reading.instant;
   context_.clock_read_at = now.steady;
   context_.leap_midnight = clock_.leap_midnight();
@@ -456,7 +456,7 @@ void Core::hear_node(GroupId group, NodeId node, Instant clock, Instant sealed, 
 
 void Core::on_message(Peer from, Message&& message, Now now) {
   if (!is_node(from)) return;
-  context_.now = now;
+  context_.now = clock_.witnessed(now);
   context_.heard_at[node_of(from)] = now.steady;
   if (const auto* keys = std::get_if<KeyMessage>(&message.body)) {
     on_key_message(node_of(from), message.group, *keys);

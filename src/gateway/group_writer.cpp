@@ -191,7 +191,7 @@ void GroupWriter::cut() {
 
 Uptime GroupWriter::judge(bool cause_news) {
   tend_outbox();
-  group_.backlog.set_long(loaded_ && !context_.policy.has_callers);
+  group_.backlog.set_long(loaded_ && !context_.policy.has_callers && !reads_beneath_floor());
   if (!group_.stream.is_open() && !group_.claims.stopped()) {
     put_waiting_back();
     return live_.on_turn();
@@ -205,12 +205,13 @@ Uptime GroupWriter::judge(bool cause_news) {
   more = live_.release(cause_news) || more;
   cut_if_full();
   const Uptime due = live_.on_turn();
-  flowing_ = may_judge(live_.bytes_blocked()) && group_.backlog.empty();
+  flowing_ = may_judge(live_.bytes_blocked()) && group_.backlog.empty() && !reads_beneath_floor();
   return more ? context_.now.steady : due;
 }
 
 // The seal follows, since it goes by the first parcel that is left.
 bool GroupWriter::replay() {
+  pass_beneath_floor();
   const std::uint64_t kept = std::max(group_.backlog.count(), left_in_backlog_) - left_in_backlog_;
   const auto most =
       std::min(replayed_per_turn + kept + kept / kept_per_gain, replayed_per_turn_max);
@@ -435,6 +436,8 @@ void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
 }
 
 void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& message) {
+  if (const auto* ask = std::get_if<AskWriter>(&message); ask != nullptr && ask->awaited)
+    return awaited_.on_told(*ask->awaited);
   Writer::on_message(from, group, message);
   late_.on_message(group, message);
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && group == group_.id) {
@@ -449,6 +452,7 @@ void GroupWriter::on_opened(const StreamWriter& writer) {
   Writer::on_opened(writer);
   acked_seal_ = writer.sent().seal;
   sealer_.on_opened();
+  awaited_.on_opened();
   late_.restart();
 }
 
@@ -470,7 +474,15 @@ void GroupWriter::pass_beneath_floor() {
     group_.late.push_back(std::move(parcel));
   }
   // P10. A script's backlog is read, which holds the seal while its caller hands on what it kept.
-  if (context_.policy.has_callers || group_.backlog.empty()) floor_ = beginning_of_time;
+  if (context_.policy.has_callers || (group_.backlog.empty() && !reads_beneath_floor()))
+    floor_ = beginning_of_time;
+}
+
+// P12. Every picture waits until the sources are read, so what they kept through a long pause is
+// not judged on the way.
+bool GroupWriter::reads_beneath_floor() const {
+  const SealHold* unread = context_.unread.find(HoldReason::unread);
+  return unread != nullptr && unread->at < floor_;
 }
 
 // What was turned away since the oldest unacked record came may be a retry of one, whose key is new
@@ -494,6 +506,7 @@ void GroupWriter::on_closed() {
 bool GroupWriter::on_acked(const Batch& batch) {
   acked_seal_ = batch.seal;
   sealer_.on_acked();
+  awaited_.on_acked();
   std::erase_if(noted_moves_, [&](const NotedMove& noted) {
     if (noted.batch == batch.number) departures_.push_back(noted.departure);
     return noted.batch == batch.number;
@@ -519,11 +532,13 @@ Uptime GroupWriter::on_turn(bool any_guarded) {
   if (context_.now.steady < kept_open_until_) next = std::min(next, kept_open_until_);
   // Until its clock is confirmed it takes no sensor on, and so judges no record.
   if (!stream.closing()) {
-    next = std::min(next, context_.clock_confirmed ? tend_claims() : watch_.ask_for_clocks());
+    next =
+        std::min({next, context_.clock_confirmed ? tend_claims() : never, watch_.ask_for_clocks()});
   }
   if (context_.policy.shares_slot && !stream.opened()) {
     writer->take_over_after(standby_.patience(), standby_.hears_from());
   }
+  if (stream.standing_by()) awaited_.tell_writer();
   if (stream.standing_by() || (!late_.empty() && group_.side.is_open())) {
     next = std::min(next, watch_.ask(any_guarded && stream.standing_by()));
   }

@@ -16,6 +16,7 @@
 #include "gateway/late/late_lane.h"
 #include "gateway/live/live_lane.h"
 #include "gateway/live/sealer.h"
+#include "gateway/standby/awaited_sensors.h"
 #include "gateway/standby/standby.h"
 #include "gateway/writer.h"
 
@@ -188,6 +189,7 @@ class GroupWriter final : public Writer {
   void on_opened(const StreamWriter& writer) override;
   void on_loaded();
   void pass_beneath_floor();
+  bool reads_beneath_floor() const;
   void take_back_retries();
   void on_closed() override;
   void on_config() override { standby_.on_sensors_changed(); }
@@ -202,6 +204,7 @@ class GroupWriter final : public Writer {
   FrontierWatch watch_;
   LateLane late_;
   Standby standby_;
+  AwaitedSensors awaited_{group_};
 
   std::vector<NotedMove> noted_moves_;
   std::vector<Departure> departures_;

@@ -50,7 +50,36 @@ void GroupClock::on_hello(NodeId from, const Hello& hello) {
 void GroupClock::on_create(const Create& create) { made_untimed_ = !create.clock; }
 
 void GroupClock::on_client_clock(Peer from, Instant clock) {
-  if (!is_node(from) && is_a_time(clock) && lacks_a_ceiling()) witnesses_.hear(from, clock);
+  if (is_node(from) || !is_a_time(clock)) return;
+  if (lacks_a_ceiling()) witnesses_.hear(from, clock);
+  // A group with no sensors has no writer to go by, and no record that a reader could make late.
+  if (state_.current && state_.current->settings.idle) hear_leader(from, clock);
+}
+
+// Only its own word or its silence takes a leader's back.
+void GroupClock::hear_leader(Peer from, Instant clock) {
+  if (!ceiling_ || !state_.current) return;
+  clock = std::clamp(clock, beginning_of_time, end_of_time);
+  const Instant shown = leader_.just_heard.value_or(instant_at(leader_.offset, now_));
+  const bool is_wild = clock > instant_at(*ceiling_, now_) + skew_allowed() + timing::presence;
+  if (from != leader_.client &&
+      (is_wild || (clock <= shown && now_.steady < leader_.at + timing::presence))) {
+    return;
+  }
+  leader_.client = from;
+  leader_.just_heard = clock;
+}
+
+// C5. No clock that is right shows a time that has yet to come, so these wall clocks are wrong.
+bool GroupClock::keeps_to_the_ceiling(Now now) const {
+  if (!ceiling_ || !state_.current || left_behind_ || has_leapt_ ||
+      now.steady >= leader_.at + timing::witness_stays) {
+    return false;
+  }
+  const Duration skew = skew_allowed();
+  return leader_.offset > offset_of(now.wall, now) + skew &&
+         leader_.offset >= *ceiling_ - skew - state_.current->settings.lateness &&
+         leader_.offset <= *ceiling_ + skew && !end_of_leap_second(now);
 }
 
 void GroupClock::on_time_of_siblings(Instant time, Now now) {
@@ -58,7 +87,7 @@ void GroupClock::on_time_of_siblings(Instant time, Now now) {
 }
 
 void GroupClock::on_writer_clock(Peer from, StreamId stream, Instant clock) {
-  if (!lacks_a_ceiling()) return;
+  if (!lacks_a_ceiling()) return hear_leader(from, clock);
   on_client_clock(from, clock);
   if (state_.committed && state_.committed->find(stream) != nullptr) writers_heard_.insert(stream);
 }
@@ -99,6 +128,11 @@ Instant GroupClock::standing_through_a_leap(Now now) const {
 void GroupClock::advance(Now now) {
   leap_ends_ = end_of_leap_second(now);
   now_ = now;
+  has_leapt_ =
+      ceiling_ &&
+      (leap_ends_ || (has_leapt_ && offset_of(now.wall, now) < *ceiling_ - timing::jump_min));
+  if (const auto clock = std::exchange(leader_.just_heard, std::nullopt))
+    std::tie(leader_.offset, leader_.at) = std::pair(offset_of(*clock, now), now.steady);
   bool news = false;
   for (auto& [node, reading] : readings_) {
     if (const auto ceiling = std::exchange(reading.ceiling_just_heard, std::nullopt))
@@ -314,7 +348,8 @@ void GroupClock::note_clocks_beneath(Now now) {
   const std::vector<Duration> offsets = offsets_since(now.steady - timing::presence, now);
   const Duration beneath_by = *ceiling_ - offsets.back();
   const bool are_beneath = beneath_by > timing::jump_min;
-  beneath_since_ = are_beneath && offsets.size() > 2 ? std::min(beneath_since_, now.steady) : never;
+  const bool all_say_so = are_beneath && offsets.size() > 2 && !keeps_to_the_ceiling(now);
+  beneath_since_ = all_say_so ? std::min(beneath_since_, now.steady) : never;
   const bool have_stayed = beneath_since_ != never &&
                            (now.steady - beneath_since_) / timing::jump_outlasted >= beneath_by;
   left_behind_ = are_beneath && (left_behind_ || have_stayed);
@@ -329,6 +364,7 @@ std::optional<Instant> GroupClock::outrun(Now now) const {
 }
 
 Now GroupClock::vouched(Now now) const {
+  if (keeps_to_the_ceiling(now)) return {instant_at(*ceiling_, now), now.steady};
   now.wall = ceiling_ ? std::min(standing_through_a_leap(now), instant_at(*ceiling_, now))
                       : beginning_of_time;
   return now;
@@ -336,14 +372,14 @@ Now GroupClock::vouched(Now now) const {
 
 Now GroupClock::steadied(Now now) const {
   const bool jumped = ceiling_ && offset_of(now.wall, now) > *ceiling_ + timing::jump_min;
-  return jumped ? vouched(now) : now;
+  return jumped || keeps_to_the_ceiling(now) ? vouched(now) : now;
 }
 
 // A time service may have stepped every clock, the writer's too. Its batches then wait for the
 // ceiling. To close its stream would make its records late until the ceiling has followed.
 Now GroupClock::tolerated(Now now) const {
   const Now steady = steadied(now);
-  if (now.wall - timing::jump_waited_out > steady.wall) return steady;
+  if (now.wall - timing::jump_waited_out > steady.wall || steady.wall > now.wall) return steady;
   now.wall = standing_through_a_leap(now);
   return now;
 }

@@ -32,7 +32,9 @@ class GroupClock {
   void advance(Now now);
 
   // This wall clock, or the ceiling if that is earlier. The beginning of time until there is one.
-  // Here and in `tolerated`, the clock stands still through a leap second.
+  // Here and in `tolerated`, the clock stands still through a leap second. C5: here and in the next
+  // three, the ceiling stands in for a wall clock that has stepped back, while a writer bears it
+  // out.
   Now vouched(Now now) const;
 
   // What others are told: the ceiling if this wall clock has jumped past it, and else that clock.
@@ -86,6 +88,16 @@ class GroupClock {
     Uptime since;
   };
 
+  // The client whose clock has lately been the furthest on.
+  struct Leader {
+    Peer client{};
+    std::optional<Instant> just_heard;
+    Duration offset{};
+    Uptime at = long_ago;
+  };
+
+  void hear_leader(Peer from, Instant clock);
+  bool keeps_to_the_ceiling(Now now) const;
   std::optional<Instant> end_of_leap_second(Now now) const;
   Instant standing_through_a_leap(Now now) const;
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
@@ -113,6 +125,8 @@ class GroupClock {
   Duration passed_by_{};             // by at least this.
   Uptime beneath_since_ = never;     // All three clocks have been beneath it since then.
   bool left_behind_ = false;         // They have stayed there.
+  bool has_leapt_ = false;           // This clock is beneath it by a leap second.
+  Leader leader_;
 
   // Until there is a ceiling:
   std::optional<Duration> recalled_;

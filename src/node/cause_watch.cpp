@@ -65,9 +65,9 @@ void CauseWatch::pass_on(Peer from, const AskWriter& ask, Now now) {
     context_.replica.on_writer_asked(stream->id, detail.age);
   }
   if (const Stream* stream = context_.replica.current()->latest_in(ask.slot);
-      !ask.handed.empty() && stream != nullptr && !stream->closed) {
+      (!ask.handed.empty() || ask.awaited) && stream != nullptr && !stream->closed) {
     if (const auto writer = context_.replica.writer_of(stream->id))
-      asks[*writer].handed = ask.handed;
+      std::tie(asks[*writer].handed, asks[*writer].awaited) = std::tie(ask.handed, ask.awaited);
   }
   for (auto& [writer, part] : asks) {
     part.asker = from;

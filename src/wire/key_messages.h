@@ -167,11 +167,19 @@ struct AskWriter {
     std::optional<Key> follows;  // Of its count, and handed too. It must not be judged before that.
   };
 
+  struct SensorRun {
+    SensorId first{};
+    SensorId last{};
+    bool operator==(const SensorRun&) const = default;
+  };
+
   std::vector<Key> keys;
   Peer asker{};                 // As that replica knows it.
   std::vector<Detail> details;  // One for each key, or none.
   std::vector<Handed> handed;   // For whoever writes in `slot`. They get no answer.
   Slot slot{};
+  // For that writer too, and alone: the sensors that its standby has not given up, in order.
+  std::optional<std::vector<SensorRun>> awaited;
 };
 
 struct WriterNews {

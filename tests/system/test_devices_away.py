@@ -57,6 +57,17 @@ def test_a_device_that_is_away_delays_no_picture_unless_it_is_never_given_up(
     await_the_present(trio)
 
 
+def test_a_pair_gives_up_a_device_that_neither_hears(
+        trio: Cluster, make_device: Callable[..., Device]) -> None:
+    north, south = make_device(), make_device(station="South")
+    text = 'slot = "pair"\nstandby = true\n' + listed(north, south)
+    pair = [start(trio, text), Gateway(trio, text, "standby")]
+    wait_for_frames(south)
+    south.close()
+    eventually(lambda: all("device_away" in gateway.log() for gateway in pair))
+    await_the_present(trio)
+
+
 def test_a_device_that_reconnects_has_no_late_frame(trio: Cluster) -> None:
     """Its frames take 0.8 s, and with it away the seal is at the clock."""
     host = private_host()

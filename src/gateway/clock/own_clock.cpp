@@ -154,8 +154,11 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_ske
 void OwnClock::note_dispute(Duration wanted, Duration max_skew, Uptime now) {
   if (heard_.nodes.size() < 2) return;
   const Bounds nodes = middle_node();
+  const std::size_t fallen = std::ranges::count_if(
+      heard_.nodes, [this](const auto& each) { return fallen_.contains(each.first); });
   const auto is_apart = [&](Duration offset) {
-    return offset - max_skew > nodes.most || offset + max_skew < nodes.least;
+    return 2 * fallen > heard_.nodes.size() || offset - max_skew > nodes.most ||
+           offset + max_skew < nodes.least;
   };
   if (!is_apart(offset_) && confirmed_) borne_out_at_ = now;
   dispute_ = !is_apart(offset_ + wanted) ? Dispute::none
@@ -342,12 +345,29 @@ bool OwnClock::awaits_a_vote(Uptime now) const {
                               [](const auto& each) { return each.second.heard.size() > 2; });
 }
 
+void OwnClock::hear_fall(NodeId node, bool has_fallen) {
+  has_fallen ? void(fallen_.insert(node)) : void(fallen_.erase(node));
+}
+
 void OwnClock::discount_replica(GroupId group, NodeId node) {
   heard_.nodes.erase(node);
   if (!confirmed_) count_vote(group, node, false, true);
 }
 
+Now OwnClock::witnessed(Now now) const {
+  if (confirmed_ && sensors_ && now.steady <= told_a_second_at_ + sensors_remembered) {
+    const Duration offset = std::min(offset_, sensors_->offset);
+    now.wall = std::max(now.wall, Instant{now.steady.time_since_epoch() + offset});
+  }
+  return now;
+}
+
 void OwnClock::hear_sensor(SensorId sensor, Instant its_clock, Uptime now) {
+  told_a_second_at_ = now;
+  note_sensor(sensor, its_clock, now);
+}
+
+void OwnClock::note_sensor(SensorId sensor, Instant its_clock, Uptime now) {
   const Duration offset = offset_of(its_clock, now);
   sensor_votes_.hear(sensor, offset, now);
   heard_.sensors = std::max(heard_.sensors.value_or(offset), offset);
@@ -369,7 +389,7 @@ void OwnClock::hear_fraction(SensorId sensor, Instant its_clock, Uptime now) {
   const Duration own = now - sensors_remembered < first_sensor_at_ ? wall_offset_ : offset_;
   const Duration nodes = nodes_.value_or(offset_);
   const Duration better = misfit(own) + nodes_alone_min < misfit(nodes) ? own : nodes;
-  hear_sensor(sensor, its_clock + whole_seconds(better - offset_), now);
+  note_sensor(sensor, its_clock + whole_seconds(better - offset_), now);
 }
 
 }  // namespace freezeframe::gateway

@@ -45,6 +45,10 @@ class OwnClock {
   // agree with this clock confirm it.
   void hear_wall(GroupId group, NodeId node, Instant wall, Uptime not_before, Uptime now);
 
+  // Whether the node's wall clock is far behind the time that it shows (C5). It may be going by
+  // this very clock, and then bears nothing out.
+  void hear_fall(NodeId node, bool has_fallen);
+
   // Its clock is behind what its group has sealed, and so is plainly wrong. It has no vote, and one
   // other replica is then enough.
   void discount_replica(GroupId group, NodeId node);
@@ -76,6 +80,10 @@ class OwnClock {
 
   // The wall clock minus this one. Zero unless the wall clock has stepped or is wrong.
   Duration wall_error() const { return wall_error_; }
+
+  // What it tells the replicas of the time (C5): the wall clock, or as much more as both this clock
+  // and its trusted sensors show.
+  Now witnessed(Now now) const;
 
   // During an inserted leap second, the midnight that follows it.
   std::optional<Instant> leap_midnight() const { return leap_midnight_; }
@@ -111,6 +119,7 @@ class OwnClock {
   // Whether it overrules the nodes. A pause can mislead one hearing, so it takes two to say so.
   enum class Dispute : std::uint8_t { none, suspected, open };
 
+  void note_sensor(SensorId sensor, Instant its_clock, Uptime now);
   Duration wall_rise() const;
   bool have_sensors_risen_too() const;
   void review_wall_rise(Uptime now);
@@ -143,9 +152,11 @@ class OwnClock {
   Uptime first_vote_at_ = never;
   std::optional<Shown> sensors_;  // The most that they have shown lately.
   Uptime first_sensor_at_ = never;
+  Uptime told_a_second_at_ = long_ago;  // By a sensor that does not take it from this clock.
   std::optional<Instant> leap_midnight_;
   std::optional<Uptime> read_at_;
   Testimony heard_;
+  boost::container::flat_set<NodeId> fallen_;
   SensorVotes sensor_votes_;
   bool awaits_sensors_ = false;
   std::optional<Duration> nodes_;  // What they showed when a hearing last believed them.

@@ -45,8 +45,9 @@ void WallCheck::ask(GroupId group) {
 // One machine may have several nodes, but never two of one group.
 void WallCheck::on_reading(GroupId group, NodeId node, const Frontier::Reading& reading) {
   const Now now = context_.now;
-  if (!context_.policy.times_by_own_clock || reading.asked_at > now.steady) return;
   const bool shows_wall = reading.wall > beginning_of_time && reading.wall < end_of_time;
+  clock_.hear_fall(node, shows_wall && reading.wall + context_.dataset->max_skew < reading.clock);
+  if (!context_.policy.times_by_own_clock || reading.asked_at > now.steady) return;
   // A script that starts just then is not set back to the nodes' former time.
   if (shows_wall && reading.clock > beginning_of_time &&
       reading.wall - OwnClock::slew_max <= reading.clock)

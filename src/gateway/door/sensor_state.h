@@ -61,6 +61,7 @@ struct SensorState {
   Uptime noted_at = long_ago;
 
   Expectation expected;
+  std::optional<Duration> usual_lateness;  // As last expected, while it was not away.
 
   // How much later the other of a pair put its tracked clock's times, when this one took over.
   Duration others_lead{};

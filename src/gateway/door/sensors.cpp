@@ -302,13 +302,25 @@ void Sensors::note_rate(double rate) {
 
 void Sensors::expect(std::uint32_t index, const Expectation& expectation) {
   states_[index].expected = expectation;
+  if (expectation.lateness != 0ns) states_[index].usual_lateness = expectation.lateness;
   set_lateness(index);
+}
+
+void Sensors::await_for_the_other(std::vector<AskWriter::SensorRun> sensors) {
+  if (sensors == awaited_by_the_other_) return;
+  awaited_by_the_other_ = std::move(sensors);
+  for (std::uint32_t index = 0; index < size(); ++index) set_lateness(index);
 }
 
 // P10. A backlog may have records from before a sensor went away, and those are still on time.
 void Sensors::set_lateness(std::uint32_t index) {
+  const SensorState& state = states_[index];
+  const auto run =
+      std::ranges::lower_bound(awaited_by_the_other_, state.id, {}, &AskWriter::SensorRun::last);
+  const bool is_awaited = run != awaited_by_the_other_.end() && run->first <= state.id;
   const Duration own = std::clamp<Duration>(
-      states_[index].expected.lateness.value_or(no_own_lateness), 0ns, no_own_lateness);
+      (is_awaited ? state.usual_lateness : state.expected.lateness).value_or(no_own_lateness), 0ns,
+      no_own_lateness);
   const Duration before = std::exchange(lateness_[index], own);
   if (own < before) lateness_from_ = context_.clock;
   own_latenesses_ += (own < no_own_lateness ? 1 : 0) - (before < no_own_lateness ? 1 : 0);

@@ -21,14 +21,16 @@ Uptime FrontierWatch::ask(bool urgently) {
 Uptime FrontierWatch::ask_for_clocks() {
   const StreamWriter* writer = group_.stream.writer();
   if (writer == nullptr) return never;
-  const Duration step = writer->config() != nullptr ? period / 5 : 2 * period;
+  const Duration step = context_.clock_confirmed      ? 50 * period
+                        : writer->config() != nullptr ? period / 5
+                                                      : 2 * period;
   if (context_.now.steady >= clocks_asked_at_ + step) {
     clocks_asked_at_ = context_.now.steady;
     const Message ask{group_.id,
                       KeyMessage{AskFrontier{end_of_time, clocks_asked_at_, context_.slot}}};
     for (const NodeId node : writer->replicas()) context_.network.send(peer_of(node), ask);
   }
-  return clocks_asked_at_ + step;
+  return context_.clock_confirmed ? never : clocks_asked_at_ + step;
 }
 
 void FrontierWatch::on_frontier(const Frontier& answer) {

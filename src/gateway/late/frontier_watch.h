@@ -20,7 +20,8 @@ class FrontierWatch {
   Uptime ask(bool urgently);
   void on_frontier(const Frontier& answer);
 
-  // Asks every replica for its clock. Call it in each turn until the gateway's own is confirmed.
+  // Asks every replica for its clock. Call it in each turn. Once the gateway's own is confirmed it
+  // asks seldom, since only these answers show a wall clock that has stepped back (C5).
   Uptime ask_for_clocks();
 
   // A sensor has come, whose moves are known only up to here.

@@ -95,5 +95,61 @@ TEST_F(Expectations, ARecordThatFillsAFinalGapIsLateAndNotLost) {
   EXPECT_EQ(gateway.write(missing).verdict, Verdict::late);
 }
 
+// The same two sensors, and a pair of gateways.
+struct ExpectationsOfAPair : testing::Test {
+  ExpectationsOfAPair() { report_for(300ms, {&writer, &standby}); }
+
+  void report_for(Duration span, const std::vector<Station*>& hear_the_second) {
+    rig.run_rounds(static_cast<int>(span / 1ms), [&](std::uint64_t) {
+      ++seq;
+      for (Station* each : {&writer, &standby}) each->send({first, seq, rig.now() - 10ms});
+      for (Station* each : hear_the_second) each->send({second, seq, rig.now() - 10ms});
+    });
+  }
+  Duration lag() { return rig.now() - rig.frontier(); }
+
+  Rig rig{{.lateness = 200ms}};
+  SensorId first = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  SensorId second = rig.add_sensor(0, {.rate = 1000, .rising = true});
+  GatewayOptions options{.slot = "north", .standby = true};
+  Station& writer = rig.add_gateway({first, second}, options);
+  Station& standby = rig.add_gateway({first, second}, options);
+  std::uint64_t seq = 0;
+};
+
+TEST_F(ExpectationsOfAPair, ASensorThatIsAwayForBothIsNotWaitedFor) {
+  for (Station* each : {&writer, &standby}) each->core().expect(second, {0ms});
+  report_for(250ms, {});
+  EXPECT_LE(lag(), 20ms);
+}
+
+TEST_F(ExpectationsOfAPair, OneThatTheStandbyHearsHasItsUsualLatenessAndItsNextRecordSaved) {
+  writer.core().expect(second, {50ms});
+  writer.core().expect(second, {0ms});
+  report_for(1200ms, {&standby});
+  EXPECT_GE(lag(), 50ms);
+  EXPECT_LE(lag(), 60ms);
+  EXPECT_EQ(writer.write({second, ++seq, rig.now() - 40ms}).verdict, Verdict::saved);
+}
+
+TEST_F(ExpectationsOfAPair, AnOutageDoesNotEndTheStandbysWord) {
+  writer.core().expect(second, {0ms});
+  rig.pause_group(0, true);
+  rig.loses = [](const KeyMessage& message) { return std::holds_alternative<AskWriter>(message); };
+  report_for(2s, {});
+  rig.pause_group(0, false);
+  report_for(400ms, {});
+  EXPECT_GE(lag(), 200ms);
+  EXPECT_LE(lag(), 220ms);
+}
+
+TEST_F(ExpectationsOfAPair, AGatewayThatIsLeftAloneGivesASensorUpByItself) {
+  for (Station* each : {&writer, &standby}) each->core().expect(second, {0ms});
+  writer.seat.paused = true;
+  report_for(2s, {});
+  EXPECT_EQ(standby.core().status().groups_writing, 1U);
+  EXPECT_LE(lag(), 20ms);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway::expectation_test

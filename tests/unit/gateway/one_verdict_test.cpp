@@ -199,7 +199,16 @@ TEST(BothOfAPair, AStandbyLogsNothingThatAWriterWhoseClockIsAheadHasSent) {
   writer.seat.hears = [](Message& message) {
     auto* update = std::get_if<RowUpdate>(std::get_if<GroupMessage>(&message.body));
     if (update != nullptr) update->row.clock = beginning_of_time;
+    auto* frontier = std::get_if<Frontier>(std::get_if<KeyMessage>(&message.body));
+    if (frontier != nullptr) frontier->reading.reset();
   };
+  // C5. Or else they would go by the writer's clock.
+  for (const std::uint32_t node : {0, 1, 2}) {
+    rig.node(node).hears = [](Message& message) {
+      auto* append = std::get_if<Append>(std::get_if<GroupMessage>(&message.body));
+      if (append != nullptr) append->sent_at = end_of_time;
+    };
+  }
   rig.run_rounds(1500, send);
   ASSERT_GT(writer.core().clock(), standby.core().clock() + 400ms);
   rig.run_for(1s);
