@@ -37,3 +37,39 @@ Its backlog then outlived the retention, and it answered each record `unknown`.
 | It borrows the live one, as a frontier's searches do | 1.4 s | After 5 s |
 
 A replica runs one such search at a time and then rests, so the loan is bounded.
+
+## A thread that was behind kept its core
+
+Real-time threads of one priority take turns of 100 ms. A node that was behind did not sleep, so a gateway on its core could wait several such turns, which adds up to a grace. We think that this is how on-time records came to be `late`, but we never reproduced that, even at 260% of the cores.
+
+Gateways, starting processes and replicas that were far behind each had a rule of their own for yielding. Now any live thread yields once it has run for a millisecond without sleeping, and those rules are gone.
+
+## Old pictures read each batch again
+
+A reader that is behind asks for many old instants, and several fall in one batch. Each read and checked that batch anew, which was 73% of the look-up thread. A replica now keeps the batches of its last old picture.
+The oldest held reads can still take 7 s on a machine with no core to spare, since look-ups have the lowest priority.
+
+## Spooling
+
+An entry was encoded and then copied, a shelved batch was reported record by record, and its order was worked out twice. None of that is done now.
+With the last two sections' changes, 13 groups refused 242 reads where they had refused 324, and were back after 1.5 s where they had taken 3.1. We did not measure the three apart.
+
+## A backlog with chains
+
+One group of three is paused for 3 s, beside 20,000 chains a second. On four cores that load leaves nothing to spare.
+
+| Change | Seconds judged in a second, on four cores |
+|---|---|
+| Before | 0.45 |
+| Open questions are a vector that is skipped quickly, and a node walks its reports and the keys asked for together | 0.85 |
+| Also, a replay leads its seal by 20 ms, and not by 100 (dropped) | 1.05 |
+
+Every record within the lead is looked at again on each piece of news, so the cost goes with the lead. But with hops of 20 ms any lead under 100 ms leaves the link idle. A lead that grew with the round trip did not mend that, since only repeated questions are timed.
+
+To wake only the records whose cause has been settled would save about a quarter more, going by the profile.
+
+## A gateway that wakes
+
+It judged the old frames that its sources had kept, on its way to the first on-time one. It now passes them to its late lane unjudged. The second stall fell from 2.2 s to 1.5 s.
+
+The rest is the reading, and we found no safe way round it. A source is read in order, and an on-time record may be behind the old ones. To reopen the stream only once they are read would let the frontier pass that record, which P10 forbids. A burst of late records on a live connection is the same case.
