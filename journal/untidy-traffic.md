@@ -33,14 +33,14 @@ We expected look-ups of repeats and the building of parts. Neither mattered in t
 | A ring by number: the gateway's samples for reordering on `wide-area`, in ns | 265 | 226 |
 | Acked drafts kept for as long as repeats trail: ns a record, where a tenth of late records come twice | 1,410 | 999 |
 
-Together, whole, and without 0.10.0's cheaper rewriting and simulated sensors:
+Together, whole. The last column has the cheaper rewriting of the same release too, but not its cheaper simulated sensors.
 
-| | 0.8.0: ns; p50 and p99 in ms | 0.9.0 | With these |
-|---|---|---|---|
-| `control-room` | 2,965; 5.9, 7.0 | 2,722; 5.1, 6.9 | 2,027; 5.0, 6.7 |
-| `wide-area` | 3,125; 41.9, 70 | 3,242; 41.7, 68 | 2,366; 42.2, 66 |
+| ns a record; p50 and p99 in ms | 0.8.0 | 0.9.0 | With these | And the rewriting |
+|---|---|---|---|---|
+| `control-room` | 2,965; 5.9, 7.0 | 2,722; 5.1, 6.9 | 2,027; 5.0, 6.7 | 1,650; 4.8, 6.52 |
+| `wide-area` | 3,125; 41.9, 70 | 3,242; 41.7, 68 | 2,366; 42.2, 66 | 1,793; 41.7, 71 |
 
-The runs of 0.9.0 were profiled, which adds a little. **Both aims are missed.**
+These are single runs, minutes apart, and those of 0.9.0 were profiled, which adds a little. So the two cost 0.56 and 0.57 of 0.8.0's CPU, and the p99 is 4.02 ms past the lateness. **Each aim is missed, narrowly.**
 
 **The front.** Each replica of a crowded group used to wake for a batch, for two peers' rows and for requests. Now one does, and the other two wake only for the batch. An earlier count had put this at 8%, since it counted messages and not wake-ups. It has two prices. A request for an instant that is already stable may lie unread for 3.5 ms. And the worst answer when a replica pauses or is cut off went from 10 ms to 12.6, in one run of each.
 
@@ -60,10 +60,12 @@ The runs of 0.9.0 were profiled, which adds a little. **Both aims are missed.**
 | In place of the 3 ms grid, the last awaited instant within 2.5 ms of the first | The same number of batches, and in theory a shorter worst wait. But groups fall out of step, so nearly every picture has the worst: p50 5.3 ms and p99 6.9, against 5.0 and 6.8. |
 | Seals unasked for every crowd | A hundred subscribers to 50 pictures a second cost 8% more, since most seals served none. A replica now asks for them only if a third of its seals are waited for. |
 | A relayed row counts for no stream's newest batch | The rows that a node with two writers receives went only from 160 a second to 130. |
+| A young effect behind a long lateness asks for its cause every 16 ms, and not 8 | 2,109 and 2,131 ns against 2,123 and 2,093, side by side: nothing. |
+| A grid of 2.5 ms for a crowd | p99 6.4 ms against 6.8, for 2,185 ns against 1,903. |
 | Readers of one process sharing connections | Not built. By count it saves about 130 ns on `control-room`, but only because the benchmark's readers share a process, and real ones seldom do. |
 
 ## What is left
 
 - The front could pass its peers' rows to the gateway, in place of three acks. By count that saves 100 ns on `control-room`, but the gateway times those acks to find stragglers.
 - In a group with two writers, each relays rows that are stale for the other's stream. So peers suspect each other twenty times a second, which is a sixth of such a node's wake-ups.
-- A cause that its writer is known to hold is asked for again every 8 ms, whatever the lateness.
+- A range that is read from the log expands whole batches, though behind lost records each spans a whole lateness. That is about 30 ns of `wide-area`'s read-back.
