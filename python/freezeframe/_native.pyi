@@ -5,7 +5,7 @@ import numpy.typing as npt
 
 _Channel = tuple[str, str, int]
 _Schema = tuple[list[_Channel], list[str]]
-_Buffers = list[list[Buffer]]
+_Buffers = list[tuple[Buffer | None, Buffer, Buffer]]
 
 version: str
 
@@ -75,7 +75,7 @@ class RecordTable:
 
     def read_range(
         self, reader: Reader, start: int, end: int, step: int | None, options: ReadOptions,
-        as_stored: bool, rows: int | None, each: Callable[[_Buffers], None]
+        as_stored: bool, writable: bool, rows: int | None, each: Callable[[_Buffers], None]
     ) -> None: ...
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from typing import Optional
 
 import numpy as np
 
@@ -10,7 +11,9 @@ from . import _native
 from .catalog import as_array
 from .table import Array, Column, Labels, Sparse
 
-Buffers = Sequence[Sequence[_native.Buffer]]  # Each column's values, missing rows and texts.
+# Each column's values, missing rows and texts. A range may leave out values that need no memory:
+# times that equal their stamps, and sensors or flags that are all zero.
+Buffers = Sequence[tuple[Optional[_native.Buffer], _native.Buffer, _native.Buffer]]
 
 
 def _texts(ends: Array, joined: bytes) -> Array:
@@ -19,6 +22,12 @@ def _texts(ends: Array, joined: bytes) -> Array:
     for row in np.flatnonzero(lengths):
         texts[row] = joined[ends[row] - lengths[row]:ends[row]].decode()
     return texts
+
+
+def _rows_in(range_buffers: Buffers) -> int:
+    stamps = range_buffers[1][0]
+    assert stamps is not None
+    return len(as_array(stamps, "i8"))
 
 
 class RecordColumns:
@@ -34,12 +43,17 @@ class RecordColumns:
         """Writable ones are for one conversion, which may then take them without a copy."""
         columns: dict[str, Column] = {}
         for (name, kind, _), (data, missing, texts) in zip(self._specs, buffers):
-            if kind == "label":
-                codes = as_array(data, np.int32)
-                columns[name] = Labels(codes, self._labels[name], self._categorical)
+            if data is None and name == "time":
+                columns[name] = columns["stamp"]
                 continue
-            values = (_texts(as_array(data, np.uint32), as_array(texts, np.uint8).tobytes())
-                      if kind == "text" else as_array(data, kind))
+            stored = {"label": "i4", "text": "u4"}.get(kind, kind)
+            values = (np.zeros(_rows_in(buffers), stored) if data is None
+                      else as_array(data, stored))
+            if kind == "label":
+                columns[name] = Labels(values, self._labels[name], self._categorical)
+                continue
+            if kind == "text":
+                values = _texts(values, as_array(texts, np.uint8).tobytes())
             values.flags.writeable = writable
             mask = as_array(missing, bool)
             columns[name] = Sparse(values, mask) if mask.any() else values

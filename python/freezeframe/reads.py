@@ -251,11 +251,11 @@ class Range(SpanAnswer):
         self, each: Callable[[Table], object], rows: int | None, writable: bool
     ) -> None:
         def convert(buffers: Buffers) -> None:
-            each(Table(self._table.of(buffers, writable), self._table.units))
+            each(Table(self._table.of(buffers, writable), self._table.units, is_saved=True))
 
         options, self._first_options = self._first_options, self._options
         self._table.native.read_range(self._source.reader, *self._span, self._step, options,
-                                      self._as_stored, rows, convert)
+                                      self._as_stored, writable, rows, convert)
 
     def _load(self, writable: bool) -> Table:
         if self._is_mostly_empty:

@@ -91,7 +91,7 @@ def _for_pandas(column: Column, copy: bool) -> Any:
     return values
 
 
-def _for_arrow(column: Column) -> pyarrow.Array:
+def _for_arrow(column: Column, may_have_nat: bool) -> pyarrow.Array:
     import pyarrow
 
     if isinstance(column, Labels):
@@ -111,7 +111,7 @@ def _for_arrow(column: Column) -> pyarrow.Array:
         return pyarrow.array(values, mask=mask)
     # Arrow's own search for NaT takes longer than the read did.
     nanos, kind = values.view("i8"), pyarrow.timestamp("ns", "UTC")
-    has_nat = len(nanos) > 0 and nanos.min() == np.iinfo("i8").min
+    has_nat = may_have_nat and len(nanos) > 0 and nanos.min() == np.iinfo("i8").min
     return pyarrow.array(values if has_nat else nanos, kind, mask=mask)
 
 
@@ -131,9 +131,12 @@ class Table:
     """Named columns of equal length. Times are in UTC, to the nanosecond."""
 
     def __init__(
-        self, columns: Mapping[str, Column], units: Mapping[str, str] | None = None
+        self, columns: Mapping[str, Column], units: Mapping[str, str] | None = None,
+        is_saved: bool = False
     ) -> None:
+        """`is_saved` says that the rows are saved records, whose stamps are never NaT."""
         self._columns = columns
+        self._stamps = columns["stamp"] if is_saved else None
         self.units = {name: unit for name, unit in (units or {}).items() if unit}
 
     @property
@@ -172,7 +175,8 @@ class Table:
         """A channel that a row's sensor does not have is null. A field's metadata has its unit."""
         import pyarrow
 
-        arrays = [_for_arrow(column) for column in self._columns.values()]
+        arrays = [_for_arrow(column, may_have_nat=column is not self._stamps)
+                  for column in self._columns.values()]
         notes = {name: {"unit": unit} for name, unit in self.units.items()}
         fields = [pyarrow.field(name, array.type, metadata=notes.get(name))
                   for name, array in zip(self._columns, arrays)]

@@ -27,14 +27,17 @@ auto describe_columns(const RecordTable& table) {
   return columns;
 }
 
-// The three parts of each column. The rows are left empty.
+// The three parts of each column, with no values if it is implied. The rows are left empty.
 auto take_buffers(Rows& rows) {
   const auto take = [](tables::ColumnBytes& bytes) { return Buffer::of(std::move(bytes), true); };
-  std::vector<std::array<Buffer, 3>> buffers;
+  std::vector<std::tuple<std::optional<Buffer>, Buffer, Buffer>> buffers;
   buffers.reserve(rows.columns.size());
-  for (auto& [values, missing, texts] : rows.columns)
-    buffers.push_back({take(values), take(missing), take(texts)});
-  rows.count = 0;
+  for (tables::ColumnData& column : rows.columns) {
+    std::optional<Buffer> values;
+    if (column.implied == tables::Implied::no) values = take(column.values);
+    buffers.emplace_back(std::move(values), take(column.missing), take(column.texts));
+  }
+  rows.clear();
   return buffers;
 }
 
@@ -57,9 +60,9 @@ std::function<void()> signal_checks() {
 // Gives `each` about `rows_wanted` rows at a time, or else all at once. It is called at least once.
 void read_range(const RecordTable& table, Reader& reader, std::int64_t from, std::int64_t to,
                 std::optional<std::int64_t> step, const ReadOptions& options, bool as_stored,
-                std::optional<std::size_t> rows_wanted, const py::function& each) {
+                bool writable, std::optional<std::size_t> rows_wanted, const py::function& each) {
   const tables::RangeRead read{reader, instant(from), instant(to), options,
-                               as_stored ? RangeOrder::stored : RangeOrder::time};
+                               as_stored ? RangeOrder::stored : RangeOrder::time, !writable};
   const std::function<void()> check = signal_checks();
   Rows rows(table.specs().size());
   bool has_given = false;

@@ -264,11 +264,16 @@ Result<> EventWalk::changes(RangeQuery query, const DerivationPtr& derivation,
     });
   }
   query.revision = reads_.revision_for(options_);
-  const PictureQuery last{.at = query.to, .sensors = query.sensors, .revision = query.revision};
   ReadTerms terms = terms_of(options_);
   terms.classes.with_departed = true;
   terms.classes.since = query.from;
-  TRY(ask_whole_for_shared_sensors(query, TRY(reads_.gather(last, terms).get())));
+  // Any answer lists the moves, and this one needs no disk.
+  PictureQuery last{
+      .at = query.to, .sensors = query.sensors, .last_only = true, .revision = query.revision};
+  last.sensors = moved_sensors_in(TRY(reads_.gather(last, terms).get()));
+  last.last_only = false;
+  if (!last.sensors->empty())
+    TRY(ask_whole_for_shared_sensors(query, TRY(reads_.gather(last, terms).get())));
   return reads_.read_range(std::move(query), options_, take);
 }
 

@@ -53,7 +53,8 @@ class WindowLine {
     Job& job = busy_.emplace_back();
     job.work = std::move(idle_.back());
     idle_.pop_back();
-    if (window.likely_records < records_for_a_thread_min) {
+    // The caller would only wait for the last one.
+    if (window.likely_records < records_for_a_thread_min || (window.is_last && size() == 1)) {
       job.outcome = std::async(std::launch::deferred, &WindowWork::prepare, job.work.get(), window);
       job.is_ready = true;
       return;

@@ -32,7 +32,8 @@ Result<std::vector<std::string>> names_in_doubt(Reader& reader, std::span<const 
   };
   std::vector<SensorId> suspects;
   for (const Sensor& sensor : dataset->sensors) {
-    if (std::ranges::any_of(doubted_spans(sensor.tags), may_show)) suspects.push_back(sensor.id);
+    if (!sensor.tags.empty() && std::ranges::any_of(doubted_spans(sensor.tags), may_show))
+      suspects.push_back(sensor.id);
   }
   if (suspects.empty()) return {};
   const CatalogView view = TRY(reader.catalog_at(instants.back(), options));

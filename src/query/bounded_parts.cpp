@@ -9,12 +9,17 @@ namespace freezeframe::storage {
 Result<std::vector<BoundedRoot>> bounded_roots(Sources& sources, Instant after, Instant through,
                                                const Selection& sensors) {
   FileCache<Bounds>& cache = sources.caches->roots;
+  // A read of only a few of the group's sensors is over sooner than bounds are made for all.
+  constexpr std::size_t share_min = 4;
+  const bool makes_bounds =
+      !is_narrow(sensors) ||
+      share_min * sensors->size() >= sources.before.loaded->latest.rows().size();
   std::vector<BoundedRoot> roots;
   std::vector<std::size_t> missing;
   for (const FileRef& file : sources.tree.base().roots) {
     if (file.to <= after || file.from >= through) continue;
     roots.push_back({file, cache.find(file.name)});
-    if (!roots.back().bounds && !is_narrow(sensors)) missing.push_back(roots.size() - 1);
+    if (!roots.back().bounds && makes_bounds) missing.push_back(roots.size() - 1);
   }
   const auto read = [&](std::size_t i, Tree& tree) {
     return read_bounds(tree, roots[missing[i]].file);

@@ -8,7 +8,7 @@ namespace freezeframe::storage {
 
 struct BoundedRoot {
   FileRef file;
-  std::shared_ptr<const Bounds> bounds;  // None are worked out for the sake of a few sensors.
+  std::shared_ptr<const Bounds> bounds;  // None are made for a few sensors of many.
 };
 
 // Those that overlap (after, through], oldest first.

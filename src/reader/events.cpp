@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "base/fail.h"
 #include "base/scaling.h"
@@ -66,6 +67,14 @@ Result<Condition> parse_condition(const std::string& text) {
   }
   std::from_chars(first, last, condition.fine_limit);
   return condition;
+}
+
+std::vector<SensorId> moved_sensors_in(const Parts& parts) {
+  std::set<SensorId> moved;
+  for (const Part& part : parts) {
+    for (const MovedSensor& move : part.answer.content.moves) moved.insert(move.sensor);
+  }
+  return {moved.begin(), moved.end()};
 }
 
 Result<> ask_whole_for_shared_sensors(RangeQuery& query, const Parts& pictures) {

@@ -28,6 +28,9 @@ double limit_for(ChannelType type, double limit);
 // Such as "hz < 59.5".
 Result<Condition> parse_condition(const std::string& text);
 
+// Those that any of the groups lists as having left it. Rising.
+std::vector<SensorId> moved_sensors_in(const Parts& parts);
+
 // A group can tell which of a sensor's records change nothing only if it has them all. So this
 // takes the thresholds from each sensor that has records of the query's span in several groups, as
 // their `pictures` at its end show.

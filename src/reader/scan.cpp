@@ -58,7 +58,7 @@ void Scan::leave_out(std::span<const SensorId> others) {
 void Scan::begin(const Parts& parts) {
   const std::lock_guard lock(mutex_);
   feeds_.clear();
-  for (const Part& part : parts) feeds_.emplace_back(part.question);
+  for (const Part& part : parts) feeds_.emplace_back(part.question, manner_.takes_all);
 }
 
 Result<> Scan::take(std::size_t part, const Answer& answer) {
@@ -182,6 +182,7 @@ Result<Scan::Step> Scan::next(ScanWindow& out, std::function<void()> wake) {
     if (const Step step = TRY(find_lane(wake)); step != Step::page) return step;
     out = lanes_.back().cutter.cut();
   } while (out.parts.empty());
+  out.is_last = lanes_.size() == 1 && lanes_.back().cutter.is_done();
   return Step::page;
 }
 

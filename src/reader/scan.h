@@ -14,6 +14,7 @@ struct ScanManner {
   RangeOrder order = RangeOrder::time;
   // A block of the usual size makes one window, even if it is half as large again.
   std::size_t window_records_max = 1 << 19;
+  bool takes_all = false;  // The consumer will not stop early, so pages are asked for at once.
 };
 
 class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {

@@ -17,9 +17,10 @@ constexpr std::size_t run_bytes_min = 256 << 10;
 
 }  // namespace
 
-ScanFeed::ScanFeed(Question first)
+ScanFeed::ScanFeed(Question first, bool takes_all)
     : question_(std::move(first)),
       plan_(std::make_shared<const ChannelPlan>(range_of(question_.query).channels)),
+      depth_(takes_all ? depth_max : 1),
       sources_(question_.roster) {
   const RangeQuery& range = range_of(question_.query);
   pieces_.push_back({.after = range.after, .to = range.to, .is_asked = true});

@@ -34,7 +34,7 @@ class ScanFeed {
   };
 
   // Its first piece is all of that question, which has been asked.
-  explicit ScanFeed(Question first);
+  ScanFeed(Question first, bool takes_all);
 
   Request first_request() { return {pieces_.begin(), question_}; }
   const std::shared_ptr<const ChannelPlan>& plan() const { return plan_; }
@@ -54,7 +54,7 @@ class ScanFeed {
   std::shared_ptr<const ChannelPlan> plan_;
   std::list<Piece> pieces_;  // In order, from the first that has not been taken.
   bool has_runs_ = false;    // The last answer had.
-  std::size_t depth_ = 1;    // It grows as pages are taken, since a consumer may want only one.
+  std::size_t depth_;        // It grows as pages are taken, since a consumer may want only one.
   PageSources sources_;
 };
 

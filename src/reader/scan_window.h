@@ -21,6 +21,7 @@ struct ScanWindow {
   std::vector<Part> parts;
   std::size_t likely_records = 0;
   bool needs_order = true;  // Otherwise its parts as they lie have each sensor's records in order.
+  bool is_last = false;     // Of its scan.
 
   bool has_only_runs() const;
 };

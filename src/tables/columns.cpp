@@ -89,8 +89,9 @@ class SpareBlocks {
 
 // Calls `visit(place, part, size)` for each part of a column that has so many bytes for each row.
 template <class Visit>
-void for_each_part(Rows::Specs specs, Visit visit) {
+void for_each_part(const Rows& rows, Rows::Specs specs, Visit visit) {
   for (std::size_t place = 0; place < specs.size(); ++place) {
+    if (rows.columns[place].implied != Implied::no) continue;
     visit(place, &ColumnData::values, std::size_t{specs[place].size});
     if (specs[place].nullable) visit(place, &ColumnData::missing, std::size_t{1});
   }
@@ -173,6 +174,7 @@ void Rows::clear() {
   count = 0;
   for (ColumnData& column : columns) {
     for (ColumnBytes* part : {&column.values, &column.missing, &column.texts}) part->clear();
+    column.implied = Implied::no;
   }
 }
 
@@ -180,34 +182,64 @@ Rows Rows::take() { return std::exchange(*this, Rows(columns.size())); }
 
 bool Rows::has_room(Specs specs, std::size_t more) const {
   bool has = true;
-  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+  for_each_part(*this, specs, [&](std::size_t place, auto part, std::size_t size) {
     has = has && (columns[place].*part).has_room(more * size);
   });
   return has;
 }
 
 void Rows::reserve(Specs specs, std::size_t more) {
-  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+  for_each_part(*this, specs, [&](std::size_t place, auto part, std::size_t size) {
     (columns[place].*part).reserve(more * size);
   });
 }
 
 void Rows::extend(Specs specs, std::size_t more) {
-  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+  for_each_part(*this, specs, [&](std::size_t place, auto part, std::size_t size) {
     (columns[place].*part).extend(more * size);
   });
   count += more;
 }
 
-void Rows::overwrite(Specs specs, std::size_t first, const Rows& from) {
-  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
-    std::ranges::copy((from.columns[place].*part).span(),
-                      (columns[place].*part).data() + first * size);
+void Rows::overwrite(Specs specs, std::size_t first, const Rows& from,
+                     std::span<const std::uint32_t> order) {
+  for_each_part(*this, specs, [&](std::size_t place, auto part, std::size_t size) {
+    const ColumnData& source = from.columns[place];
+    std::uint8_t* const to = (columns[place].*part).data() + first * size;
+    if (source.implied == Implied::zeros) {
+      std::fill_n(to, from.count * size, 0);
+    } else if (source.implied == Implied::as_previous) {
+      std::copy_n(columns[place - 1].values.data() + first * size, from.count * size, to);
+    } else if (order.empty()) {
+      std::ranges::copy((source.*part).span(), to);
+    } else {
+      gather((source.*part).span().data(), size, order, to);
+    }
   });
 }
 
+void Rows::imply_as(const Rows& other) {
+  for (std::size_t place = 0; place < columns.size(); ++place)
+    columns[place].implied = other.columns[place].implied;
+}
+
+void Rows::spell_out(Specs specs, std::size_t place) {
+  if (columns[place].implied == Implied::no) return;
+  ColumnBytes& values = columns[place].values;
+  const std::size_t size = count * specs[place].size;
+  if (std::exchange(columns[place].implied, Implied::no) == Implied::zeros) {
+    std::fill_n(values.extend(size), size, 0);
+  } else {
+    values.append(columns[place - 1].values.data(), size);
+  }
+}
+
+void Rows::spell_out(Specs specs) {
+  for (std::size_t place = 0; place < specs.size(); ++place) spell_out(specs, place);
+}
+
 void Rows::append(Specs specs, const Rows& from, std::size_t first, std::size_t more) {
-  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
+  for_each_part(*this, specs, [&](std::size_t place, auto part, std::size_t size) {
     const ByteSpan bytes = (from.columns[place].*part).span().subspan(first * size, more * size);
     (columns[place].*part).append(bytes.data(), bytes.size());
   });
@@ -216,14 +248,6 @@ void Rows::append(Specs specs, const Rows& from, std::size_t first, std::size_t 
       append_texts(columns[place], count, from.columns[place], first, more);
   }
   count += more;
-}
-
-void Rows::append(Specs specs, const Rows& from, std::span<const std::uint32_t> rows) {
-  for_each_part(specs, [&](std::size_t place, auto part, std::size_t size) {
-    gather((from.columns[place].*part).span().data(), size, rows,
-           (columns[place].*part).extend(rows.size() * size));
-  });
-  count += rows.size();
 }
 
 std::string_view text_at(const ColumnSpec& spec, const ColumnData& column, std::size_t row,

@@ -82,10 +82,14 @@ class ColumnBytes {
   std::size_t capacity_ = 0;
 };
 
+// Writing a column takes longer than decoding it, so a usual one may be given no memory.
+enum class Implied : std::uint8_t { no, zeros, as_previous };
+
 struct ColumnData {
   ColumnBytes values;   // Zeros where one is missing.
   ColumnBytes missing;  // If the column is nullable, a byte for each row, which is 0 or 1.
   ColumnBytes texts;
+  Implied implied = Implied::no;  // Otherwise it has no `values`. Such a column is not nullable.
 
   void push_text(std::string_view text) {
     texts.append(text.data(), text.size());
@@ -108,8 +112,14 @@ struct Rows {
   bool has_room(Specs specs, std::size_t more) const;
   void reserve(Specs specs, std::size_t more);
   void extend(Specs specs, std::size_t more);  // With any values.
-  void overwrite(Specs specs, std::size_t first, const Rows& from);
-  void append(Specs specs, const Rows& from, std::span<const std::uint32_t> rows);
+  // With its rows in that order, if there is one. It implies whatever this does.
+  void overwrite(Specs specs, std::size_t first, const Rows& from,
+                 std::span<const std::uint32_t> order);
+
+  void imply_as(const Rows& other);  // While it is empty.
+  // Writes the values of that column, or of all, if they are implied.
+  void spell_out(Specs specs, std::size_t place);
+  void spell_out(Specs specs);
 
   // This is for any columns.
   void append(Specs specs, const Rows& from, std::size_t first, std::size_t more);

@@ -1,6 +1,6 @@
 #include "tables/range_rows.h"
 
-#include <shared_mutex>
+#include <atomic>
 
 #include "client/moved_sensors.h"
 #include "client/scan_threads.h"
@@ -19,10 +19,11 @@ constexpr std::size_t window_bytes_max = 32 << 20;
 constexpr std::size_t row_size_max = 512;
 
 // Fewer are copied in the time that a thread takes to start.
-constexpr std::size_t rows_for_a_thread_min = 1 << 15;
+constexpr std::size_t rows_for_a_thread_min = 1 << 16;
 
 // Growing a small table copies it, and room that is never used costs nothing.
-constexpr std::size_t spare_rows_max = 4 << 20;
+constexpr std::size_t spare_share = 64;
+constexpr std::size_t spare_rows_max = 8 << 20;
 
 bool is_direct(const RangeRead& read, const RecordTable& table) {
   return table.takes_runs() && read.options.derive.empty() &&
@@ -33,20 +34,25 @@ bool is_direct(const RangeRead& read, const RecordTable& table) {
 class RowsWork : public reads::WindowWork {
  public:
   RowsWork(const RangeRead& read, const RecordTable& table)
-      : reads_(ReaderInside::of(read.reader)),
+      : specs(table.specs()),
+        takes_implied(read.takes_implied),
+        rows(specs.size()),
+        reads_(ReaderInside::of(read.reader)),
         options_(read.options),
-        table_(table),
-        rows_(table.specs().size()),
-        unordered_(table.specs().size()) {}
+        table_(table) {}
 
   Result<> prepare(const ScanWindow& window) override {
-    rows_.clear();
-    rows_.reserve(table_.specs(), window.likely_records);
+    rows.clear();
+    order = {};
+    rows.reserve(specs, window.likely_records);
     return decoder_.list_runs(window) ? add_runs(window) : add_pages(window);
   }
 
  protected:
-  Rows& rows() { return rows_; }
+  const Rows::Specs specs;
+  const bool takes_implied;
+  Rows rows;                             // As they were decoded,
+  std::span<const std::uint32_t> order;  // and their order, unless it is that.
 
  private:
   Result<> add_runs(const ScanWindow& window) {
@@ -55,13 +61,9 @@ class RowsWork : public reads::WindowWork {
         if (!stored_) stored_ = reads_.view(reads_.dataset(), Instant::max(), options_);
         TRY(units_.convert(run, *stored_));
       }
-      return table_.append(run, rows_);
+      return table_.append(run, rows);
     }));
-    const std::span<const std::uint32_t> order = decoder_.order_by(table_.stamps_in(rows_));
-    if (order.empty()) return {};
-    std::swap(rows_, unordered_);
-    rows_.clear();
-    rows_.append(table_.specs(), unordered_, order);
+    order = decoder_.order_by(RecordTable::stamps_in(rows));
     return {};
   }
 
@@ -69,7 +71,7 @@ class RowsWork : public reads::WindowWork {
     const std::span<const reads::RecordPage> pages = TRY(decoder_.pages_of(window));
     for (const reads::RecordPage& page : pages) {
       TRY(reads_.show(page.records, options_,
-                      [this](const Records& shown) { return table_.append({shown}, rows_); }));
+                      [this](const Records& shown) { return table_.append({shown}, rows); }));
     }
     return {};
   }
@@ -80,24 +82,42 @@ class RowsWork : public reads::WindowWork {
   reads::WindowDecoder decoder_;
   reads::DatasetPtr stored_;
   reads::RunInUnits units_;
-  Rows rows_;
-  Rows unordered_;
 };
 
 class StreamWork final : public RowsWork {
  public:
   StreamWork(const RangeRead& read, const RecordTable& table, std::function<Result<>(Rows&)> each)
-      : RowsWork(read, table), each_(std::move(each)) {}
+      : RowsWork(read, table), each_(std::move(each)), ordered_(specs.size()) {}
 
-  Result<> deliver() override { return each_(rows()); }
+  Result<> prepare(const ScanWindow& window) override {
+    TRY(RowsWork::prepare(window));
+    if (!order.empty()) {
+      ordered_.clear();
+      ordered_.imply_as(rows);
+      ordered_.extend(specs, rows.count);
+      ordered_.overwrite(specs, 0, rows, order);
+    }
+    if (!takes_implied) result().spell_out(specs);
+    return {};
+  }
+
+  Result<> deliver() override { return each_(result()); }
 
  private:
+  Rows& result() { return order.empty() ? rows : ordered_; }
+
   const std::function<Result<>(Rows&)> each_;
+  Rows ordered_;
 };
 
 struct WholeTable {
+  // Before its columns are moved or read.
+  void await_copies() const {
+    for (std::size_t left = copies; left > 0; left = copies) copies.wait(left);
+  }
+
   Rows rows;
-  std::shared_mutex growing;  // Its columns may move then.
+  std::atomic<std::size_t> copies = 0;  // Under way.
 };
 
 // New memory costs more than decoding does, so the copies into it are made side by side too.
@@ -105,7 +125,7 @@ class LoadWork final : public RowsWork {
  public:
   LoadWork(const RangeRead& read, const RecordTable& table, WholeTable& whole,
            const std::function<void()>& on_step)
-      : RowsWork(read, table), specs_(table.specs()), whole_(whole), on_step_(on_step) {}
+      : RowsWork(read, table), whole_(whole), on_step_(on_step) {}
 
   Result<> prepare(const ScanWindow& window) override {
     if (copying_.valid()) copying_.get();
@@ -114,39 +134,56 @@ class LoadWork final : public RowsWork {
 
   Result<> deliver() override {
     on_step_();
+    if (rows.count == 0) return {};
     Rows& whole = whole_.rows;
     const std::size_t first = whole.count;
-    if (first == 0) {
-      std::swap(whole, rows());
+    if (first == 0 && order.empty()) {
+      std::swap(whole, rows);
+      if (!takes_implied) whole.spell_out(specs);
       return {};
     }
-    if (!whole.has_room(specs_, rows().count)) {
-      const std::lock_guard lock(whole_.growing);
-      whole.reserve(specs_, std::max(rows().count, std::min(16 * first, spare_rows_max)));
+    if (first == 0 && takes_implied) whole.imply_as(rows);
+    make_room();
+    whole.extend(specs, rows.count);
+    const auto copy = [this, first] { whole_.rows.overwrite(specs, first, rows, order); };
+    if (rows.count < rows_for_a_thread_min) {
+      copy();
+      return {};
     }
-    whole.extend(specs_, rows().count);
-    const auto copy = [this, first] {
-      const std::shared_lock lock(whole_.growing);
-      whole_.rows.overwrite(specs_, first, rows());
-    };
-    rows().count < rows_for_a_thread_min ? copy()
-                                         : void(copying_ = std::async(std::launch::async, copy));
+    ++whole_.copies;
+    copying_ = std::async(std::launch::async, [this, copy] {
+      copy();
+      --whole_.copies;
+      whole_.copies.notify_one();
+    });
     return {};
   }
 
  private:
-  const std::span<const ColumnSpec> specs_;
+  void make_room() {
+    Rows& whole = whole_.rows;
+    for (std::size_t place = 0; place < specs.size(); ++place) {
+      if (whole.columns[place].implied == Implied::no || rows.columns[place].implied != Implied::no)
+        continue;
+      whole_.await_copies();
+      whole.spell_out(specs, place);
+    }
+    if (whole.has_room(specs, rows.count)) return;
+    whole_.await_copies();
+    whole.reserve(specs, std::max(rows.count, std::min(spare_share * whole.count, spare_rows_max)));
+  }
+
   WholeTable& whole_;
   const std::function<void()>& on_step_;
   std::future<void> copying_;  // It waits for its thread when it is destroyed.
 };
 
-Result<> read_windows(const RangeRead& read, const RecordTable& table,
+Result<> read_windows(const RangeRead& read, const RecordTable& table, bool takes_all,
                       const std::function<std::unique_ptr<reads::WindowWork>()>& make) {
   TRY(reads::check_span(read.from, read.to));
   const ReadOptions pinned = TRY(read.reader.with_revision(read.to, read.options));
   DatasetReads& reads = ReaderInside::of(read.reader);
-  reads::ScanManner manner{read.order};
+  reads::ScanManner manner{.order = read.order, .takes_all = takes_all};
   manner.window_records_max =
       std::min(manner.window_records_max, window_bytes_max / row_size(table.specs()));
   const auto scan = TRY(reads.scan_range(read.reader, read.from, read.to, pinned, manner));
@@ -165,6 +202,7 @@ class Batches {
       TRY(flush());
       return each_(rows);
     }
+    rows.spell_out(specs_);
     for (std::size_t first = 0; first < rows.count;) {
       const std::size_t count = std::min(rows.count - first, size_.least - open.count);
       open.append(specs_, rows, std::exchange(first, first + count), count);
@@ -220,7 +258,7 @@ Result<std::size_t> stream_rows(const RangeRead& read, const RecordTable& table,
         {page}, batches.open, [&](Rows&) { return batches.flush_if_full(); }, 0);
   };
   TRY(is_direct(read, table)
-          ? read_windows(read, table,
+          ? read_windows(read, table, false,
                          [&] { return std::make_unique<StreamWork>(read, table, add_rows); })
           : read.reader.range(read.from, read.to, read.options, add_page, read.order));
   TRY(batches.flush());
@@ -235,7 +273,7 @@ Result<Rows> load_rows(const RangeRead& read, const RecordTable& table,
     return table.append({page}, whole.rows);
   };
   TRY(is_direct(read, table)
-          ? read_windows(read, table,
+          ? read_windows(read, table, true,
                          [&] { return std::make_unique<LoadWork>(read, table, whole, on_step); })
           : read.reader.range(read.from, read.to, read.options, add_page, read.order));
   return std::move(whole.rows);

@@ -12,6 +12,7 @@ struct RangeRead {
   Instant to;
   const ReadOptions& options;
   RangeOrder order = RangeOrder::time;
+  bool takes_implied = false;  // Whether columns may be given that way.
 };
 
 // How many rows a batch should have. One with at least half the least is passed on with no copy.

@@ -8,6 +8,9 @@
 namespace freezeframe::tables {
 namespace {
 
+// Of a range's columns.
+enum : std::uint8_t { sensors_place, stamps_place, times_place, flags_place };
+
 ColumnSpec states_column(RecordKind kind) {
   ColumnSpec spec(kind == RecordKind::rejected ? "reason" : "state", ColumnType::label);
   if (kind != RecordKind::rejected) spec.labels = {"ok", "stale"};
@@ -143,22 +146,35 @@ Result<> RecordTable::append(const reads::DecodedRun& run, Rows& rows) const {
   const Place place = raw(sensor) < places_.size() ? places_[raw(sensor)] : Place();
   if (place.shape == UINT32_MAX || *run.layout != shapes_[place.shape]->layout)
     return reads::not_as_stored(sensor);
-  ColumnData* column = rows.columns.data();
-  const auto next = [&]<class T>(T) {
-    return reinterpret_cast<T*>(column++->values.extend(run.count * sizeof(T)));
+  const auto is_zero = [](const storage::Column& column) {
+    return column.is_constant() && column.first == 0;
   };
-  std::fill_n(next(place.label), run.count, place.label);
+  if (rows.count == 0) {
+    rows.columns[sensors_place].implied = rows.columns[flags_place].implied = Implied::zeros;
+    rows.columns[times_place].implied = Implied::as_previous;
+  }
+  if (place.label != 0) rows.spell_out(specs_, sensors_place);
+  if (!is_zero(run.columns.leads)) rows.spell_out(specs_, times_place);
+  if (!is_zero(run.columns.flags)) rows.spell_out(specs_, flags_place);
+  ColumnData* column = rows.columns.data();
+  const auto next = [&]<class T>(T) -> T* {
+    ColumnData& own = *column++;
+    if (own.implied != Implied::no) return nullptr;
+    return reinterpret_cast<T*>(own.values.extend(run.count * sizeof(T)));
+  };
+  if (std::uint32_t* labels = next(place.label)) std::fill_n(labels, run.count, place.label);
   Instant* const stamps = next(Instant());
   run.put_stamps(stamps);
-  run.put_times(stamps, next(SensorTime()));
-  run.put_flags(next(std::uint32_t()));
+  if (SensorTime* times = next(SensorTime())) run.put_times(stamps, times);
+  if (std::uint32_t* flags = next(std::uint32_t())) run.put_flags(flags);
   wide_->append_run(place.shape, run.values, rows.count, run.count, column);
   rows.count += run.count;
   return {};
 }
 
 std::span<const Instant> RecordTable::stamps_in(const Rows& rows) {
-  return {reinterpret_cast<const Instant*>(rows.columns[1].values.span().data()), rows.count};
+  return {reinterpret_cast<const Instant*>(rows.columns[stamps_place].values.span().data()),
+          rows.count};
 }
 
 Result<> RecordTable::stream(PagePart part, Rows& rows,

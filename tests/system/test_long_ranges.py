@@ -10,7 +10,7 @@ import pytest
 from harness import Cluster, eventually
 from python_package import freezeframe as ff
 from served import Site
-from usage import MS, SECOND
+from usage import MS, SECOND, record, write
 
 START = 1_700_000_000 * SECOND
 REPORTS = 150_000
@@ -114,3 +114,29 @@ def test_every_way_has_every_record(trio: Cluster, written: Written) -> None:
     store.range(*SPAN, dataset="d", wait="30s").for_each_chunk(take, rows=50_000)
     assert max(map(len, chunks)) <= 100_000
     check(joined(chunks), written, "time")
+
+
+def test_a_sensor_and_a_flag_first_appear_near_the_end(trio: Cluster) -> None:
+    """Until then those columns take no memory."""
+    count = 1_500_000
+    time = START + np.arange(1, count + 1) * MS
+    trio("dataset", "create", "d", "--archive")
+    store = ff.connect(trio.file, warn=False)
+    with store.writer(dataset="d") as writer:
+        writer.declare("a", {"v": "float64"})
+        writer.append_many("a", {"v": np.arange(count) * 0.5}, time=time)
+    odd = record("b", -1.5, time=f"@{time[-2] + 1}", flags=["trigger"])
+    assert write(trio, odd, args=("--dataset", "d"))[0]["status"] == "saved"
+    trio("dataset", "finish", "d")
+    for order in ("time", "stored"):
+        span = store.range(START, int(time[-1]), dataset="d", order=order)
+        chunks: list[Any] = []
+        span.for_each_chunk(chunks.append)
+        frame = span.to_pandas()
+        for table in (span.to_numpy(), joined(chunks), frame):
+            is_b = np.asarray(table["sensor"]) == "b"
+            assert np.asarray(table["v"])[is_b].tolist() == [-1.5]
+            assert np.array_equal(np.asarray(table["flags"]) != 0, is_b)
+            assert np.array_equal(np.asarray(table["time"].astype("int64"))[~is_b], time)
+        frame.loc[0, "stamp"] = frame["stamp"][1]
+        assert frame["time"][0] != frame["stamp"][0]

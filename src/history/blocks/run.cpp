@@ -318,7 +318,7 @@ Result<> RunCodec::get_columns(const SensorRun& run, std::span<const Layout> lay
   into.count = into.stamp(run.count - 1) < wanted.from ? 0 : into.count_through(wanted.through);
   if (into.count == 0) return {};
   for (const auto column : std::span(RunColumns::plain_columns).subspan(1)) {
-    wanted.keys || column == &RunColumns::leads || column == &RunColumns::flags
+    wanted.keys || (column != &RunColumns::sessions && column != &RunColumns::seqs)
         ? get_packed(in, run.count, into.*column)
         : get_packed(in, run.count, std::span<std::uint32_t>());
   }
