@@ -46,7 +46,11 @@ void LoneReplica::take(const Batch& batch) {
 
 void LoneReplica::finish() {
   history_->settle(end_of_time);
-  while (history_->base() < end_of_time) {
+  await_base(end_of_time);
+}
+
+void LoneReplica::await_base(Instant at) {
+  while (history_->base() < at) {
     now_.steady += 1ms;
     history_->on_turn(now_);
     run_other_lanes();

@@ -51,6 +51,7 @@ class LoneReplica : Store::Listener, Network {
   // Appends, syncs, delivers and settles, as a live replica does with each batch.
   void take(const Batch& batch);
   void finish();
+  void await_base(Instant at);
 
   QueryAnswer ask(const Query& query);
 

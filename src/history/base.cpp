@@ -34,7 +34,7 @@ std::vector<FileRef> LateFiles::refs() const {
 
 std::uint64_t LateFiles::bytes() const {
   std::uint64_t sum = 0;
-  for (const LateRef& each : files) sum += each.file.size;
+  for (const LateRef& each : files) sum += each.file.size + each.bytes_beneath;
   return sum;
 }
 
@@ -49,8 +49,9 @@ bool Base::keeps(const FileRef& file) const {
   if (file.is_rollup())
     return file.to > rollups.horizon || !common(rollups.held, {span_of(file)}).empty();
   if (file.is_late()) {
-    return std::ranges::any_of(late.files,
-                               [&](const LateRef& each) { return each.file.name == file.name; });
+    return std::ranges::any_of(late.files, [&](const LateRef& each) {
+      return each.file.name == file.name || each.file.is_above(file);
+    });
   }
   return std::ranges::any_of(kept,
                              [&](Hold span) { return span.from < file.to && file.from < span.to; });

@@ -24,6 +24,8 @@ inline Hold span_of(const FileRef& file) { return {file.from, file.to}; }
 Spans spans_of(const std::vector<FileRef>& files);
 
 // A file of the late log. It lies in no span of the tree, so its `from` and `to` are upside down.
+//
+// Or else an index over such files, with the sums of their figures; see late/late_index.h.
 struct LateRef {
   FileRef file;
   TimeSpan logged;
@@ -31,7 +33,9 @@ struct LateRef {
   std::uint64_t weight = 0;  // About how many there are.
   std::uint64_t sieve = 0;   // Stands for the spans that were kept when its expired ones went.
   bool carried = false;      // Its entries have expired, but pictures at the horizon show them.
+  std::uint64_t bytes_beneath = 0;
 
+  bool is_index() const { return file.level > 0; }
   TimeSpan times() const { return file.rejected; }
 };
 
@@ -116,6 +120,10 @@ struct Base {
   std::vector<KeySpan> lapsed_spans;  // Rising. One for each count, but that old ones are joined.
   TieredFiles in_tier;  // Only in a base that is offered to a peer, which need not copy these.
   Rollups rollups;
+
+  // This means nothing to a peer either. Any file that this base does not list is one of these, or
+  // beneath one, or has a note (blocks/loose_notes.h). Empty if that is not known.
+  std::optional<std::vector<FileRef>> loose;
 
   void add_lapsed(Key key);  // It stands for the lower keys of its count too.
   void add_lapsed(KeySpan span);

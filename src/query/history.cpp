@@ -1,6 +1,7 @@
 #include "query/history.h"
 
 #include "base/check.h"
+#include "history/blocks/loose_notes.h"
 #include "history/repair/copier.h"
 #include "history/repair/scrubber.h"
 #include "history/timing.h"
@@ -535,7 +536,9 @@ Result<> History::erase(Disk& disk, const std::string& folder) {
   std::ignore = disk.remove(place.path_of(storage::vote_name));
   TRY(storage::TwinFile(place, storage::base_name).remove());
   TRY(disk.sync_folder(folder));
-  for (const std::string& path : {fmt::format("{}/{}", folder, storage::tree_name), folder}) {
+  const std::string tree = place.path_of(storage::tree_name);
+  for (const std::string& path : {tree + std::string(storage::LooseNotes::written),
+                                  tree + std::string(storage::LooseNotes::fetched), tree, folder}) {
     const std::vector<std::string> names = TRY(disk.list(path));
     for (const std::string& name : names) {
       if (name != storage::retired_name) TRY(disk.remove(fmt::format("{}/{}", path, name)));

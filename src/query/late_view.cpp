@@ -109,8 +109,8 @@ Result<Page> changes_page(Sources& sources, BatchReader& reader, const RangeQuer
   constexpr std::uint64_t entries_max = 1 << 20;
   if (!reader.may_block()) return would_block();
   RangeQuery query = whole;
-  query.to = LateLog(sources, sources.tree, reader)
-                 .end_of_first(entries_max, start_of(query), query.to, *query.revision);
+  query.to = TRY(LateLog(sources, sources.tree, reader)
+                 .end_of_first(entries_max, start_of(query), query.to, *query.revision));
   const Page saved =
       TRY(decoded(TRY(saved_page(sources, reader, query, interruptions_at_start(query)))));
   Page page{.next = saved.next};

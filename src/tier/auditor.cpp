@@ -4,7 +4,7 @@
 #include <chrono>
 #include <utility>
 
-#include "history/tree.h"
+#include "history/repair/scrub_order.h"
 
 namespace freezeframe::tier {
 namespace {
@@ -49,14 +49,29 @@ void add_leaf_before(storage::Tree& tree, std::vector<FileRef> files, Instant& f
   }
 }
 
+using Seconds = std::chrono::duration<double>;
+
 // Half a megabyte or four objects a round, and at least one object in `audit_every`. It is quicker
-// where a pass would otherwise take too long.
-Duration pause_after(std::uint64_t size, std::uint64_t all_bytes, const Timing& timing) {
-  using Seconds = std::chrono::duration<double>;
+// where a pass over `own_bytes` would otherwise take too long.
+Duration pause_after(std::uint64_t size, std::uint64_t own_bytes, const Timing& timing) {
   const double rounds = std::max(static_cast<double>(size) / (512 << 10), 0.25);
-  const double share = static_cast<double>(size) / static_cast<double>(all_bytes + 1);
-  return std::chrono::ceil<Duration>(std::min<Seconds>(
-      {rounds * timing.round_pause, timing.audit_every(), share * timing.audit_pass_max}));
+  const double share = static_cast<double>(size) / static_cast<double>(own_bytes + 1);
+  const Seconds to_end_in_time = std::max<Seconds>(
+      share * timing.audit_pass_max, Seconds(static_cast<double>(size) / timing.audit_rate_max));
+  return std::chrono::ceil<Duration>(
+      std::min<Seconds>({rounds * timing.round_pause, timing.audit_every(), to_end_in_time}));
+}
+
+std::uint64_t bytes_of(const storage::Base& base) {
+  return base.tree_bytes + base.rollups.bytes + base.late.bytes();
+}
+
+// Among how many replicas the objects are shared out.
+std::size_t sharers_in(const Round& round) {
+  const Timing& timing = round.in.timing;
+  const bool is_too_much = static_cast<double>(bytes_of(*round.in.base)) >
+                           timing.audit_rate_max * Seconds(timing.audit_pass_max).count();
+  return is_too_much ? std::max<std::size_t>(round.in.replicas.size(), 1) : 1;
 }
 
 }  // namespace
@@ -69,27 +84,35 @@ Result<> Auditor::run(Round& round, Uploader& uploader, const std::shared_ptr<Ti
   return check_suspects(round);
 }
 
+// The shares change with each pass, since another replica may be down, or have other files.
+bool Auditor::is_own_share(const Round& round, const FileRef& file) const {
+  const Nodes& replicas = round.in.replicas;
+  const std::size_t place = std::ranges::find(replicas, round.in.node) - replicas.begin();
+  const std::size_t sharers = sharers_in(round);
+  return raw(file.name) % sharers == (place + place_.passes) % sharers;
+}
+
 Result<> Auditor::go_on(Round& round, Uploader& uploader, const std::shared_ptr<TierFiles>& files) {
-  const storage::Base& base = *round.in.base;
   const Timing& timing = round.in.timing;
-  const std::uint64_t all_bytes = base.tree_bytes + base.rollups.bytes + base.late.bytes();
+  const std::uint64_t own_bytes = bytes_of(*round.in.base) / sharers_in(round);
   // What a slow round has missed is not made up for, or uploads would wait ever longer.
   due_ = std::max(due_, round.in.now - timing.round_pause);
   for (Budget budget(round.out); due_ < round.in.now && budget.allows_more();) {
     const std::vector<FileRef> next = next_files(round, files);
     if (next.empty()) {
-      place_ = {};
+      place_ = {.passes = place_.passes + (sharers_in(round) > 1 ? 1 : 0)};
       break;
     }
     for (const FileRef& file : next) {
       budget.spend_a_request();
+      if (!is_own_share(round, file)) continue;
       budget.spend(file.size);
       const bool mended = TRY(round.attempt(file, [&]() -> Result<bool> {
         TRY(check(round, file));
         return mend_object(round, uploader, file);
       }));
       // Objects are seldom lost alone, so the next follows soon after one that is mended.
-      const Duration pause = pause_after(file.size, all_bytes, timing);
+      const Duration pause = pause_after(file.size, own_bytes, timing);
       due_ += mended ? timing.round_pause / 4 : pause;
     }
   }
@@ -109,12 +132,13 @@ std::vector<FileRef> Auditor::next_files(const Round& round,
   while (found.empty() && place_.rollups_from > beginning_of_time)
     add_leaf_before(tree, base.rollups.roots, place_.rollups_from, found);
   if (!found.empty()) return found;
-  for (const storage::LateRef& late : base.late.files) {
-    if (late.file.name > place_.late_through && (found.empty() || late.file.name < found[0].name))
-      found = {late.file};
-  }
-  if (!found.empty()) place_.late_through = found[0].name;
-  return found;
+  const std::optional<storage::NextFile> late =
+      next_late_file(tree, storage::ScrubOrder::newest_first,
+                     {place_.late_logged, raw(place_.late_name)}, [](const FileRef&) { return true; });
+  if (!late) return {};
+  place_.late_logged = late->position.through;
+  place_.late_name = late->file.name;
+  return {late->file};
 }
 
 Result<> Auditor::check_suspects(Round& round) {

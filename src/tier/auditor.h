@@ -12,7 +12,10 @@ namespace freezeframe::tier {
 struct AuditPlace {
   Instant blocks_from = end_of_time;
   Instant rollups_from = end_of_time;
-  FileName late_through{};  // By name, since their list changes meanwhile.
+  // The late log goes by when a file's last entry was logged, and then by name.
+  FileName late_name{UINT64_MAX};
+  Instant late_logged = end_of_time;
+  std::uint64_t passes = 0;  // Before this one.
 
   bool operator==(const AuditPlace&) const = default;
 };
@@ -29,6 +32,7 @@ class Auditor {
  private:
   Result<> go_on(Round& round, Uploader& uploader, const std::shared_ptr<TierFiles>& files);
   std::vector<FileRef> next_files(const Round& round, const std::shared_ptr<TierFiles>& files);
+  bool is_own_share(const Round& round, const FileRef& file) const;
   Result<> check_suspects(Round& round);
   Result<> check(Round& round, const FileRef& file);
 

@@ -1,6 +1,7 @@
 #include "tier/evictor.h"
 
 #include "base/check.h"
+#include "history/late/late_index.h"
 #include "history/reading/remote_files.h"
 #include "history/repair/strays.h"
 
@@ -63,10 +64,13 @@ class Evictor::Walk {
   Result<Found> visit(const FileRef& file) {
     // A long summary reads a little of thousands of rollups, so they stay on the nodes.
     const Instant limit = file.is_rollup() ? beginning_of_time : round_.in.evict_through;
+    if (file.is_late())
+      return visit(file, logged_in(file).least <= limit, logged_in(file).greatest <= limit);
     return visit(file, file.from < limit, file.to <= limit && !has_entries(file));
   }
 
   Result<Found> visit(const LateRef& late) {
+    if (late.is_index()) return visit(late.file);
     // The next block may merge a small one, and rewriting the log should not need the tier.
     const bool is_old = late.logged.greatest <= round_.in.evict_through &&
                         !may_grow(late, round_.in.base->late.files);
@@ -156,7 +160,9 @@ class Evictor::Walk {
     if (absent.has_children()) {
       const Result<Leftovers> found = find_leftovers(Tree(round_.in.files, round_.in.base));
       if (!found) return;
-      for (const FileRef& stray : found->strays) gone = without(gone, {span_of(stray)});
+      for (const FileRef& stray : found->strays) {
+        if (!stray.is_late()) gone = without(gone, {span_of(stray)});
+      }
     }
     round_.out.let_go = either(std::move(gone), round_.out.let_go);
   }
@@ -209,12 +215,15 @@ void Evictor::drop_what_is_outdated(const Round& round) {
   const Base& base = *round.in.base;
   // Names of files that have expired are only ever dropped here.
   const bool is_cluttered = local_.size() > 4096 + 2 * base.late.files.size();
-  if (adoptions_ != round.in.adoptions || is_cluttered) {
+  if (std::exchange(adoptions_, round.in.adoptions) != round.in.adoptions || is_cluttered) {
     local_.clear();
-    if (const Result<Leftovers> found = find_leftovers(Tree(round.in.files, round.in.base))) {
-      strays_ = found->strays;
-      adoptions_ = round.in.adoptions;
-    }
+    knows_strays_ = false;
+  }
+  // It lists the whole folder, which stays small only if files leave.
+  if (!knows_strays_ && round.in.evict_through > beginning_of_time) {
+    const Result<Leftovers> found = find_leftovers(Tree(round.in.files, round.in.base));
+    knows_strays_ = found.has_value();
+    if (found) strays_ = found->strays;
   }
   for (const FileRef& suspect : round.in.suspects) {
     if (std::ranges::count(strays_, suspect.name, &FileRef::name) == 0) strays_.push_back(suspect);
@@ -237,7 +246,7 @@ Result<> Evictor::run(Round& round, Uploader& uploader) {
            !is_beneath_absent_index(Tree(round.in.files, round.in.base), file).value_or(true);
   });
   for (const FileRef& stray : strays_) {
-    if (stray.to <= round.in.evict_through) TRY(walk.evict(stray));
+    if (std::max(stray.from, stray.to) <= round.in.evict_through) TRY(walk.evict(stray));
   }
 
   if (!walk.got_anywhere()) round.out.has_more = had_more;

@@ -23,6 +23,7 @@ class Evictor {
   std::optional<std::uint64_t> adoptions_;
   // On the disk beneath an evicted index, where a repair has put them.
   std::vector<FileRef> strays_;
+  bool knows_strays_ = false;
 };
 
 }  // namespace freezeframe::tier

@@ -49,6 +49,8 @@ Result<bool> GroupObjects::has_whole(const FileRef& file, Witness least, const S
   if (!found || !file.has_children()) return found.has_value();
   // A dataset that has left its tier and returned has no sources, where the children may be.
   if (sources_.empty() && has_borrowed(file)) return false;
+  // Those of its children that have not been needed all along may have been deleted since.
+  if (file.is_late()) return file.rejected.least > manifest().kept.late_after;
   // O8. Its receipt may be older than the deletion of its children.
   if (!common(common(kept, {span_of(file)}), manifest().returned.spans_beside(file)).empty())
     return false;

@@ -35,15 +35,17 @@ Manifest::Pin Manifest::Pin::of(std::uint64_t id, const Base& base) {
 
 Need Manifest::Pin::need() const {
   Need need{.spans = spans, .rollups = rollups};
-  std::ranges::transform(late_files, std::back_inserter(need.late_files), &FileRef::name);
-  std::ranges::sort(need.late_files);
+  for (const FileRef& file : late_files) need.add_late(file);
   return need;
 }
 
 void Manifest::Pin::narrow_to(const Need& kept) {
   spans = common(spans, kept.spans);
   rollups = common(rollups, kept.rollups);
-  std::erase_if(late_files, [&](const FileRef& file) { return !kept.covers(file); });
+  // Any file that is named may be one that was beneath an index.
+  std::erase_if(late_files, [&](const FileRef& file) {
+    return !kept.covers(file) && (!file.has_children() || kept.late_files.empty());
+  });
 }
 
 const Manifest::Claim* Manifest::claim_of(NodeId node) const {
@@ -89,7 +91,7 @@ Instant Manifest::whole_base() const {
 
 Need Manifest::always_kept() const {
   return {without(kept.spans, returned.spans), kept.late_after, kept.late_files,
-          without(kept.rollups, returned.rollups)};
+          without(kept.rollups, returned.rollups), kept.late_spans};
 }
 
 void Manifest::take_back(const Need& need) {
@@ -100,7 +102,7 @@ void Manifest::take_back(const Need& need) {
 }
 
 void Manifest::put(Claim claim) {
-  kept.add({.late_files = claim.need.late_files});
+  kept.add({.late_files = claim.need.late_files, .late_spans = claim.need.late_spans});
   const auto own = std::ranges::find(claims, claim.node, &Claim::node);
   (own != claims.end() ? *own : claims.emplace_back()) = std::move(claim);
 }

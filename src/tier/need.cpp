@@ -7,10 +7,17 @@ using namespace storage;
 Need Need::of(const Base& base, Instant named_through) {
   Need need{base.kept, std::max(base.horizon, named_through), {}, base.rollups.kept()};
   for (const LateRef& late : base.late.files) {
-    if (!need.covers_span_of(late.file)) need.late_files.push_back(late.file.name);
+    const bool is_covered = late.is_index() ? late.times().least > need.late_after
+                                            : need.covers_span_of(late.file);
+    if (!is_covered) need.add_late(late.file);
   }
-  std::ranges::sort(need.late_files);
   return need;
+}
+
+void Need::add_late(const FileRef& file) {
+  late_files.insert(std::ranges::upper_bound(late_files, file.name), file.name);
+  if (file.has_children())
+    late_spans = either(std::move(late_spans), {{file.rejected.least, file.rejected.greatest}});
 }
 
 Base Need::part_of(Base base) const {
@@ -29,7 +36,9 @@ Base Need::part_of(Base base) const {
 
 bool Need::covers(const FileRef& file) const {
   return covers_span_of(file) ||
-         (file.is_late() && std::ranges::binary_search(late_files, file.name));
+         (file.is_late() &&
+          (std::ranges::binary_search(late_files, file.name) ||
+           storage::covers(late_spans, {file.rejected.least, file.rejected.greatest})));
 }
 
 bool Need::covers_span_of(const FileRef& file) const {
@@ -41,6 +50,7 @@ bool Need::covers_span_of(const FileRef& file) const {
 void Need::add(const Need& other) {
   spans = either(std::move(spans), other.spans);
   rollups = either(std::move(rollups), other.rollups);
+  late_spans = either(std::move(late_spans), other.late_spans);
   late_after = std::min(late_after, other.late_after);
   std::vector<FileName> both;
   std::ranges::set_union(late_files, other.late_files, std::back_inserter(both));

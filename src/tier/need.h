@@ -14,6 +14,8 @@ struct Need {
   Instant late_after = end_of_time;
   std::vector<FileName> late_files;
   std::vector<Hold> rollups;  // Their files that meet these.
+  // Files of the late log within these. They count as named, for an index that cannot list them all.
+  std::vector<Hold> late_spans;
 
   static Need everything() { return of({}); }
   // With all that is yet to be written. Files of the late log up to `named_through` go by name.
@@ -21,6 +23,9 @@ struct Need {
 
   // The base, as if all that this leaves out had expired.
   storage::Base part_of(storage::Base base) const;
+
+  // By name, and with whatever is beneath it.
+  void add_late(const FileRef& file);
 
   const std::vector<Hold>& spans_beside(const FileRef& file) const {
     return file.is_rollup() ? rollups : spans;

@@ -49,7 +49,7 @@ bool Round::is_absent(const FileRef& file) const {
 }
 
 bool Round::was_evicted(const FileRef& file) const {
-  Instant made = file.is_late() || file.is_rollup() ? end_of_time : file.to;
+  Instant made = file.is_rollup() ? end_of_time : std::max(file.from, file.to);
   for (const storage::LateRef& late : in.base->late.files) {
     if (late.file.name == file.name) made = late.logged.greatest;
   }

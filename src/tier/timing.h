@@ -16,6 +16,9 @@ struct Timing {
   Duration grace = 7 * 24h;
   // Each replica reads all its objects back within this, if the tier is quick enough.
   Duration audit_pass_max = 30 * 24h;
+  // Unless it would have to read more bytes a second than this, which is what a busy group writes.
+  // The replicas then share the objects out, and past that a pass takes longer.
+  double audit_rate_max = 8e6;
 
   // Each replica leaves a task to the one before it in the roster for this long.
   Duration stagger() const { return 2 * round_pause; }

@@ -266,7 +266,7 @@ Result<> BackupFolder::walk(GroupId group, const storage::Base& base, const Prep
     left.pop_back();
     if (!base.keeps(file) || skipped.contains(file.name)) continue;
     TRY(prepare(file));
-    if (!file.has_children()) continue;
+    if (!file.has_children() || !base.keeps(file)) continue;  // `prepare` may have given it up.
     const Result<storage::TreeFile> index = storage::TreeFile::open(of(group), file);
     if (!index) return blame(of(group), file.name, index.error().message);
     std::ranges::copy(index->contents().children, std::back_inserter(left));

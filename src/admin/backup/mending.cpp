@@ -50,14 +50,17 @@ Result<Remainder> mend_part(BackupFolder& folder, GroupCopier* copier,
   mend_log(folder, copier, base, left);
 
   storage::Base lesser = base;
-  TRY(folder.walk(part.group, base, [&](const storage::FileRef& file) -> Result<> {
+  TRY(folder.walk(part.group, lesser, [&](const storage::FileRef& file) -> Result<> {
     Result<> found = folder.check_has(part.group, {file.name, file.size});
     if (found || (copier != nullptr && copier->copy_again(file))) return {};
     if (!file.is_late()) return found;
-    std::erase_if(lesser.late.files,
-                  [&](const storage::LateRef& each) { return each.file.name == file.name; });
-    left.late_whole_to =
-        std::min(left.late_whole_to, std::max(file.rejected.least - 1ns, beginning_of_time));
+    // Whatever else is beneath the same index goes with it.
+    std::erase_if(lesser.late.files, [&](const storage::LateRef& each) {
+      if (each.file.name != file.name && !each.file.is_above(file)) return false;
+      left.late_whole_to =
+          std::min(left.late_whole_to, std::max(each.times().least - 1ns, beginning_of_time));
+      return true;
+    });
     return {};
   }));
   if (left.late_whole_to == end_of_time) return left;

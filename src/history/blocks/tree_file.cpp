@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "history/blocks/loose_notes.h"
 #include "history/reading/remote_files.h"
 #include "history/shape.h"
 
@@ -25,9 +26,9 @@ Result<FileContents> parse_contents(const FileRef& ref, ByteSpan bytes) {
     return fail(ErrorCode::damaged, "the checksum of its contents does not match");
   }
   FileContents contents = TRY(deserialize<FileContents>(bytes));
-  if (contents.version < raw(BlockFormat::first) || contents.version > raw(BlockFormat::second)) {
+  if (contents.version < raw(BlockFormat::first) || contents.version > late_index_version) {
     return fail(ErrorCode::invalid, "it has format {}, and this program reads formats 1 to {}",
-                contents.version, raw(BlockFormat::second));
+                contents.version, late_index_version);
   }
   const std::size_t slices = contents.slice_starts.size();
   const std::size_t parts =
@@ -124,10 +125,22 @@ Result<FileRef> TreeFileWriter::save(const Folder& folder, std::uint8_t level, T
                     size(),
                     static_cast<std::uint32_t>(table.size())};
   TRY(write_all(folder));
+  // One commit of the file system's journal then serves both.
+  const LooseNotes notes(folder, LooseNotes::written);
+  TRY(notes.add(ref));
   TRY(draft_->sync());
+  TRY(notes.sync());
   TRY(folder.disk->rename(draft_path(folder), folder.path_of(file_name(ref.name))));
   TRY(folder.disk->sync_folder(folder.path));
   return ref;
+}
+
+Result<> TreeFileWriter::remove_drafts(const Folder& folder) {
+  for (const std::string_view name : {draft_name, second_draft_name}) {
+    const Result<> removed = folder.disk->remove(folder.path_of(name) + ".new");
+    if (!removed && removed.error().code != ErrorCode::not_found) return removed;
+  }
+  return {};
 }
 
 Result<TreeFile> TreeFile::open(const Folder& folder, const FileRef& ref) {

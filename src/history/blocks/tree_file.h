@@ -11,6 +11,9 @@ namespace freezeframe::storage {
 // The level of a leaf of the rollups. Those above it count on from there.
 constexpr std::uint8_t rollup_level = 128;
 
+// In the table of contents of an index of the late log. Those before it are of blocks.
+constexpr std::uint16_t late_index_version = 3;
+
 struct FileRef {
   FileName name{};
   std::uint8_t level = 0;  // Zero for a block; an index is one above its children.
@@ -26,8 +29,9 @@ struct FileRef {
   bool has_children() const { return level % rollup_level > 0; }
   // Whether this could list that, or a file that does.
   bool is_above(const FileRef& other) const {
-    return !other.is_late() && is_rollup() == other.is_rollup() && level > other.level &&
-           from <= other.from && other.to <= to;
+    if (level <= other.level || is_late() != other.is_late()) return false;
+    if (is_late()) return to <= other.to && other.from <= from;
+    return is_rollup() == other.is_rollup() && from <= other.from && other.to <= to;
   }
 };
 
@@ -68,8 +72,11 @@ class TreeFileWriter {
   // Blocks. Call it between parts, so that a large file goes through a buffer that fits the cache.
   Result<> write_some(const Folder& folder);
 
-  // Blocks until the file is durable.
+  // Blocks until the file is durable. It is noted as loose first; see loose_notes.h.
   Result<FileRef> save(const Folder& folder, std::uint8_t level, TimeSpan rejected);
+
+  // Those that a crash has left. Blocks.
+  static Result<> remove_drafts(const Folder& folder);
 
  private:
   Result<> write_all(const Folder& folder);

@@ -2,11 +2,13 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include <deque>
 #include <map>
 #include <numeric>
 #include <set>
 
 #include "base/check.h"
+#include "history/late/late_index.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -130,21 +132,60 @@ class LateLog::LatestSearch {
   std::vector<SensorId> open_;
 };
 
-std::vector<LateLog::Part> LateLog::parts_in(Instant after, Instant through,
-                                             Revision revision) const {
-  std::vector<Part> parts;
-  for (const LateRef& file : tree_.base().late.files) {
-    if (revision && (!file.shown || file.logged.least > *revision)) continue;
-    if (file.times().meets(after, through)) parts.push_back({file.times(), &file});
-  }
-  for (const auto& section : sections_) {
-    if (revision && section->members().front().logged > *revision) continue;
-    if (section->times().meets(after, through)) {
-      parts.push_back({section->times(), nullptr, section.get()});
+// The parts that have entries of a span, one at a time. An index is one of them, and its children
+// follow only if it is opened.
+class LateLog::Parts {
+ public:
+  enum class Order : std::uint8_t { by_least, by_greatest, latest_first };
+
+  Parts(LateLog& log, Instant after, Instant through, Revision revision,
+        Order order = Order::by_least)
+      : log_(log), after_(after), through_(through), revision_(revision), order_(order) {
+    add(log.tree_.base().late.files);
+    for (const auto& section : log.sections_) {
+      if (!revision || section->members().front().logged <= *revision)
+        add({section->times(), nullptr, section.get()});
     }
   }
-  return parts;
-}
+
+  std::size_t size() const { return left_.size(); }
+
+  std::optional<Part> next() {
+    if (left_.empty()) return std::nullopt;
+    return left_.extract(left_.begin()).mapped();
+  }
+
+  Result<> open(const Part& index) {
+    if (!log_.reader_.may_block()) return would_block();
+    add(opened_.emplace_back(TRY(children_of(log_.tree_, *index.file))));
+    return {};
+  }
+
+ private:
+  void add(const std::vector<LateRef>& files) {
+    for (const LateRef& file : files) {
+      if (!revision_ || (file.shown && file.logged.least <= *revision_)) add({file.times(), &file});
+    }
+  }
+
+  // An index comes no later than any of its children would.
+  void add(const Part& part) {
+    if (!part.times.meets(after_, through_)) return;
+    const bool by_least =
+        order_ == Order::by_least || (order_ == Order::by_greatest && part.is_index());
+    const std::int64_t rank =
+        (by_least ? part.times.least : part.times.greatest).time_since_epoch().count();
+    left_.emplace(order_ == Order::latest_first ? ~rank : rank, part);
+  }
+
+  LateLog& log_;
+  const Instant after_;
+  const Instant through_;
+  const Revision revision_;
+  const Order order_;
+  std::multimap<std::int64_t, Part> left_;
+  std::deque<std::vector<LateRef>> opened_;
+};
 
 Result<std::shared_ptr<const Outline>> LateLog::outline_of(const Part& part) {
   if (part.section != nullptr) return part.section->outline(reader_);
@@ -188,19 +229,20 @@ Result<> LateLog::find_with_origin(const KeySet& keys, TimeSpan span, const Take
   const auto take_stored = [&](const LateEntries& entries) { return take_from(nullptr, entries); };
 
   std::vector<std::pair<const Section*, const Section::Member*>> batches;
-  const std::vector<Part> parts = parts_in(after, span.greatest, {});
+  Parts parts(*this, after, span.greatest, {});
   if (!reader_.may_block() && parts.size() > parts_at_a_glance) return would_block();
-  for (const Part& part : parts) {
-    const Selection sensors = TRY(outline_of(part))->sensors_with(keys);
+  while (const std::optional<Part> part = parts.next()) {
+    const Selection sensors = TRY(outline_of(*part))->sensors_with(keys);
     if (sensors->empty()) continue;
     if (!reader_.may_block()) return would_block();
-    if (part.file != nullptr) {
-      TRY(LateFile(tree_, *part.file, caches_.late)
-              .scan(after, span.greatest, sensors, take_stored));
+    if (part->file != nullptr) {
+      TRY(part->is_index() ? parts.open(*part)
+                           : LateFile(tree_, *part->file, caches_.late)
+                                 .scan(after, span.greatest, sensors, take_stored));
       continue;
     }
-    for (const Section::Member& member : part.section->members()) {
-      if (member.times.meets(after, span.greatest)) batches.emplace_back(part.section, &member);
+    for (const Section::Member& member : part->section->members()) {
+      if (member.times.meets(after, span.greatest)) batches.emplace_back(part->section, &member);
     }
   }
   TRY(walk_blocks(after, span.greatest, take_stored));
@@ -267,15 +309,17 @@ Result<std::vector<std::uint32_t>> LateLog::rows_that_stand(const Records& recor
 Result<std::vector<std::uint32_t>> LateLog::rows_that_stand(Rivals rivals, Instant revision) {
   if (rivals.sensors().empty()) return rivals.standing();
   const auto [least, greatest] = rivals.span();
-  for (const Part& part : parts_in(least, greatest, revision)) {
-    const Selection sensors = rivals.sensors_in(*TRY(outline_of(part)));
+  const auto add = [&](const LateEntries& entries, std::span<const std::uint32_t> found) {
+    rivals.add(entries.records, found);
+    return Result<>();
+  };
+  Parts parts(*this, least, greatest, revision);
+  while (const std::optional<Part> part = parts.next()) {
+    const Selection sensors = rivals.sensors_in(*TRY(outline_of(*part)));
     if (sensors->empty()) continue;
     if (!reader_.may_block()) return would_block();
-    TRY(scan_part(part, {least, greatest, sensors, revision},
-                  [&](const LateEntries& entries, std::span<const std::uint32_t> found) {
-                    rivals.add(entries.records, found);
-                    return Result<>();
-                  }));
+    TRY(part->is_index() ? parts.open(*part)
+                         : scan_part(*part, {least, greatest, sensors, revision}, add));
   }
   return rivals.standing();
 }
@@ -295,21 +339,20 @@ Result<> LateLog::scan_parts(const Scan& scan, const Take& take) {
       return true;
     }));
   }
-  std::vector<Part> parts = parts_in(scan.after, scan.through, scan.revision);
-  std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.times.least; });
-  for (const Part& part : parts) {
-    if (!scan.wants(part.times.least)) break;
-    if (part.last_logged() < scan.logged_after) continue;
+  Parts parts(*this, scan.after, scan.through, scan.revision);
+  while (const std::optional<Part> part = parts.next()) {
+    if (!scan.wants(part->times.least)) break;
+    if (part->last_logged() < scan.logged_after) continue;
     if (!reader_.may_block()) return would_block();
     if (scan.revision && scan.sensors) {
-      const auto outline = TRY(outline_of(part));
+      const auto outline = TRY(outline_of(*part));
       const auto is_there = [&](SensorId sensor) {
         return outline->times_of(sensor).meets(scan.after, scan.through);
       };
       if (std::ranges::none_of(*scan.sensors, is_there)) continue;
       if (scan.skips_parts_without_rows && !may_have_rows(*outline, scan.sensors)) continue;
     }
-    TRY(scan_part(part, scan, take));
+    TRY(part->is_index() ? parts.open(*part) : scan_part(*part, scan, take));
   }
   return {};
 }
@@ -366,23 +409,22 @@ Result<Records> LateLog::latest(const Records& picture, Instant at, const Select
 
 Result<Records> LateLog::latest_entries(const Records& picture, Instant at,
                                         const Selection& sensors, Instant revision) {
-  std::vector<Part> parts = parts_in(beginning_of_time, at, revision);
-  if (parts.empty()) return Records();
+  Parts parts(*this, beginning_of_time, at, revision, Parts::Order::latest_first);
+  if (parts.size() == 0) return Records();
   if (!reader_.may_block() && parts.size() > spans_at_a_glance) return would_block();
   LatestSearch search(picture, sensors, at, revision);
   search.enter(tree_.base().late.times);
-  for (const Part& part : parts) {
-    if (part.section != nullptr && !sensors) search.enter(TRY(outline_of(part))->times);
+  for (Parts all = parts; const std::optional<Part> part = sensors ? std::nullopt : all.next();) {
+    if (part->section != nullptr) search.enter(TRY(outline_of(*part))->times);
   }
-  std::ranges::stable_sort(parts, std::greater(), [](const Part& p) { return p.times.greatest; });
-  for (const Part& part : parts) {
-    if (search.is_settled_by(std::min(part.times.greatest, at))) break;
-    const Selection candidates = search.candidates_in(*TRY(outline_of(part)));
+  while (const std::optional<Part> part = parts.next()) {
+    if (search.is_settled_by(std::min(part->times.greatest, at))) break;
+    const Selection candidates = search.candidates_in(*TRY(outline_of(*part)));
     if (candidates->empty()) continue;
-    if (part.section != nullptr) {
-      search.offer(TRY(first_entries(*part.section))->latest(at, *candidates, revision));
+    if (part->section != nullptr) {
+      search.offer(TRY(first_entries(*part->section))->latest(at, *candidates, revision));
     } else if (reader_.may_block()) {
-      TRY(offer_file(*part.file, candidates, search));
+      TRY(part->is_index() ? parts.open(*part) : offer_file(*part->file, candidates, search));
     } else {
       return would_block();
     }
@@ -403,14 +445,18 @@ Result<> LateLog::offer_file(const LateRef& file, const Selection& sensors, Late
   });
 }
 
-Instant LateLog::end_of_first(std::uint64_t entries, Instant after, Instant through,
-                              Instant revision) const {
-  std::vector<Part> parts = parts_in(after, through, revision);
-  std::ranges::sort(parts, {}, [](const Part& part) { return part.times.greatest; });
-  for (const Part& part : parts) {
-    if (part.file == nullptr) continue;
-    if (part.file->weight >= entries) return std::min(part.times.greatest, through);
-    entries -= part.file->weight;
+Result<Instant> LateLog::end_of_first(std::uint64_t entries, Instant after, Instant through,
+                                      Instant revision) {
+  Parts parts(*this, after, through, revision, Parts::Order::by_greatest);
+  while (const std::optional<Part> part = parts.next()) {
+    if (part->file == nullptr) continue;
+    if (part->is_index()) {
+      TRY(parts.open(*part));
+    } else if (part->file->weight >= entries) {
+      return std::min(part->times.greatest, through);
+    } else {
+      entries -= part->file->weight;
+    }
   }
   return through;
 }
@@ -427,16 +473,16 @@ Result<std::vector<SensorId>> LateLog::last_sensor() {
 
 Result<std::vector<SensorId>> LateLog::sensors_in(Instant after, Instant through,
                                                   const Selection& sensors) {
-  const std::vector<Part> parts = parts_in(after, through, end_of_time);
+  Parts parts(*this, after, through, end_of_time);
   if (!reader_.may_block() && parts.size() > parts_at_a_glance) return would_block();
   std::set<SensorId> found;
   const auto note = [&](const LateEntries& entries, std::span<const std::uint32_t> rows) {
     for (const std::uint32_t row : rows) found.insert(entries.records.sensor[row]);
     return Result<>();
   };
-  for (const Part& part : parts) {
+  while (const std::optional<Part> part = parts.next()) {
     Selection unsure{std::in_place};
-    const auto outline = TRY(outline_of(part));
+    const auto outline = TRY(outline_of(*part));
     for (const auto& [sensor, span] : outline->times) {
       if (!span.meets(after, through) || !selects(sensors, sensor) || found.contains(sensor))
         continue;
@@ -449,7 +495,7 @@ Result<std::vector<SensorId>> LateLog::sensors_in(Instant after, Instant through
     if (unsure->empty()) continue;
     if (!reader_.may_block()) return would_block();
     const Scan scan{after, through, unsure, end_of_time};
-    TRY(scan_part(part, scan, note));
+    TRY(part->is_index() ? parts.open(*part) : scan_part(*part, scan, note));
   }
   return std::vector(found.begin(), found.end());
 }

@@ -61,26 +61,27 @@ class LateLog {
                                            const Selection& sensors);
 
   // An instant in (after, through] by which the files have about this many entries for the view.
-  Instant end_of_first(std::uint64_t entries, Instant after, Instant through,
-                       Instant revision) const;
+  Result<Instant> end_of_first(std::uint64_t entries, Instant after, Instant through,
+                               Instant revision);
 
   // The greatest id that the view may show, if there is any.
   Result<std::vector<SensorId>> last_sensor();
 
  private:
-  // A file or a section.
+  // A file, an index or a section.
   struct Part {
     TimeSpan times;
     const LateRef* file = nullptr;
     const Section* section = nullptr;
 
+    bool is_index() const { return file != nullptr && file->is_index(); }
     Instant last_logged() const {
       return file != nullptr ? file->logged.greatest : section->members().back().logged;
     }
   };
   class LatestSearch;
+  class Parts;
 
-  std::vector<Part> parts_in(Instant after, Instant through, Revision revision) const;
   Result<std::shared_ptr<const Outline>> outline_of(const Part& part);
   using TakeFrom =
       std::function<Result<>(const Section*, const LateEntries&, std::span<const std::uint32_t>)>;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "history/late/late_index.h"
 #include "history/reading/page.h"
 #include "wire/amendment_keys.h"
 
@@ -15,6 +16,10 @@ constexpr std::size_t file_values_max = 32 << 20;
 
 // So that the log, which waits meanwhile, is soon rewritten again.
 constexpr std::size_t blocks_at_once = 16;
+constexpr std::size_t indexes_at_once = 16;
+
+// Of each kind. Their sizes double from one to the next, and new entries may be merged with them.
+constexpr std::size_t newest_files_unindexed = 8;
 
 // Every entry of the file that could have expired by now is gone if this has not changed since the
 // file was written. Zero while all of them must stay.
@@ -125,6 +130,19 @@ Result<> LateWriter::add_new(LateEntries entries) {
   return entries.empty() ? Result<>() : store(std::move(entries), true);
 }
 
+// Gives the entries of those sensors that may have one of the keys.
+Result<> LateWriter::scan_for(const KeySet& keys, std::span<const LateRef> files,
+                              const LateFile::Take& take) {
+  for (const LateRef& ref : files) {
+    LateFile file(sources_.tree, ref, sources_.caches->late);
+    const Selection sensors = TRY(file.details())->outline.sensors_with(keys);
+    if (sensors->empty()) continue;
+    TRY(ref.is_index() ? scan_for(keys, TRY(children_of(sources_.tree, ref)), take)
+                       : file.scan(beginning_of_time, end_of_time, sensors, take));
+  }
+  return {};
+}
+
 Result<> LateWriter::drop_repeats(LateEntries& entries) {
   const KeySet keys = KeySet::of(entries.records);
   std::vector<bool> seen(keys.size());
@@ -139,11 +157,7 @@ Result<> LateWriter::drop_repeats(LateEntries& entries) {
     });
     return true;
   };
-  for (const LateRef& ref : next_.late.files) {
-    LateFile file(sources_.tree, ref, sources_.caches->late);
-    const Selection sensors = TRY(file.details())->outline.sensors_with(keys);
-    if (!sensors->empty()) TRY(file.scan(beginning_of_time, end_of_time, sensors, note));
-  }
+  TRY(scan_for(keys, next_.late.files, note));
   entries.keep_where([&](std::size_t row) {
     const std::size_t place = *keys.place_of(position_of(entries.records, row).key);
     if (!entries.stands_for_its_key(row)) {
@@ -179,7 +193,7 @@ Result<> LateWriter::store(LateEntries entries, bool shown) {
   for (std::size_t place = next_.late.files.size(); place-- > 0;) {
     const LateRef& file = next_.late.files[place];
     if (file.shown != shown || file.carried || (file.sieve != 0) != old) continue;
-    const bool small = file.file.size < file_values_max / 4 &&
+    const bool small = !file.is_index() && file.file.size < file_values_max / 4 &&
                        (old ? file.weight <= shape_.late_file_weight / 16
                             : file.weight <= 2 * weight + shape_.late_file_weight / 64 &&
                                   file.weight + weight <= shape_.late_file_weight);
@@ -276,7 +290,65 @@ void LateWriter::sort_and_thin(LateEntries& entries) {
   if (kept.size() < entries.size()) entries = entries.only(kept);
 }
 
+Result<> LateWriter::open_indexes_past_horizon() {
+  std::vector<LateRef>& files = next_.late.files;
+  for (auto file = files.begin(); file != files.end();) {
+    if (!file->is_index() || file->logged.least > next_.horizon) {
+      ++file;
+      continue;
+    }
+    RARE_PATH("late: an index gives way to its children");
+    std::vector<LateRef> children = TRY(children_of(sources_.tree, *file));
+    std::ranges::transform(children, children.begin(), as_a_root);
+    dropped_.push_back(file->file);
+    file = files.insert(files.erase(file), children.begin(), children.end());
+  }
+  return {};
+}
+
+// The first full set of one level that follow each other, among the files of that kind.
+std::vector<std::size_t> LateWriter::places_to_index(bool shown) const {
+  const std::vector<LateRef>& files = next_.late.files;
+  std::vector<std::size_t> places;
+  for (std::size_t place = 0; place < files.size(); ++place) {
+    const LateRef& file = files[place];
+    if (file.shown == shown && file.logged.least > next_.horizon && file.sieve == 0 && !file.carried)
+      places.push_back(place);
+  }
+  places.resize(places.size() - std::min(places.size(), newest_files_unindexed));
+  std::vector<std::size_t> alike;
+  for (const std::size_t place : places) {
+    if (!alike.empty() && files[alike[0]].file.level != files[place].file.level) alike.clear();
+    alike.push_back(place);
+    if (alike.size() == shape_.fanout) return alike;
+  }
+  return {};
+}
+
+Result<> LateWriter::index() {
+  std::vector<LateRef>& files = next_.late.files;
+  for (std::size_t written = 0; written < indexes_at_once; ++written) {
+    std::vector<std::size_t> places = places_to_index(true);
+    if (places.empty()) places = places_to_index(false);
+    if (places.empty()) break;
+    RARE_PATH("late: files are put under an index");
+    std::vector<LateRef> children;
+    children.reserve(places.size());
+    for (const std::size_t place : places) children.push_back(files[place]);
+    files[places[0]] = TRY(write_late_index(sources_.tree, sources_.caches->late, children));
+    for (; places.size() > 1; places.pop_back())
+      files.erase(files.begin() + static_cast<std::ptrdiff_t>(places.back()));
+    // Otherwise the cache would fill with what no rewriting needs any more.
+    sources_.caches->late.keep_only([&](FileName name) {
+      return std::ranges::none_of(children,
+                                  [=](const LateRef& child) { return child.file.name == name; });
+    });
+  }
+  return {};
+}
+
 Result<> LateWriter::sift() {
+  TRY(open_indexes_past_horizon());
   std::vector<LateRef>& files = next_.late.files;
   for (;;) {
     const auto due =

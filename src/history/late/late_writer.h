@@ -21,7 +21,8 @@ class LateWriter {
   // Adds the rejected records of batches that are going beneath the base.
   Result<> add(std::vector<BatchRef> batches);
 
-  // Adds the entries of another history's file that were logged by `next.late.through`.
+  // Adds the entries of another history's file that were logged by `next.late.through`. It has
+  // entries, and is no index.
   Result<> add(const LateRef& file);
 
   // What is added may be in the files already, so even a conflict can be a repeat.
@@ -33,6 +34,9 @@ class LateWriter {
   // Rewrites or drops the files whose entries may have expired. Call it last.
   Result<> sift();
 
+  // After that, puts an index over each full set of files that will not change.
+  Result<> index();
+
   // The end of `sift`, which alone is enough while the horizon does not rise.
   Result<> store_carried();
 
@@ -40,8 +44,11 @@ class LateWriter {
   std::vector<FileRef> dropped() const;
 
  private:
+  Result<> open_indexes_past_horizon();
+  std::vector<std::size_t> places_to_index(bool shown) const;
   Result<> add_new(LateEntries entries);
   Result<> drop_repeats(LateEntries& entries);
+  Result<> scan_for(const KeySet& keys, std::span<const LateRef> files, const LateFile::Take& take);
   Result<> store(LateEntries entries, bool shown);
   Result<> take_file(std::size_t place, LateEntries& into);
   Result<> write(const LateEntries& sorted, bool carried);

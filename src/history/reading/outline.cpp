@@ -40,6 +40,24 @@ std::vector<SensorId> Outline::sensors_with(const KeySet& sought,
   return sensors;
 }
 
+void Outline::cover(const Outline& other) {
+  for (const Times& added : other.times) storage::cover(times, added);
+  std::vector<Keys> all = std::exchange(keys, {});
+  all.insert(all.end(), other.keys.begin(), other.keys.end());
+  std::ranges::sort(all, {}, &Keys::least);
+  std::size_t first = 0;  // Of the last sensor's.
+  for (const Keys& span : all) {
+    if (keys.empty() || keys.back().least.sensor != span.least.sensor) first = keys.size();
+    if (keys.size() == first || keys.back().greatest.session < span.least.session)
+      keys.push_back(span);
+    keys.back().greatest = std::max(keys.back().greatest, span.greatest);
+    if (keys.size() - first <= spans_per_sensor_max) continue;
+    // New keys are likeliest to be of the latest sessions, so the earliest are joined.
+    keys[first].greatest = keys[first + 1].greatest;
+    keys.erase(keys.begin() + static_cast<std::ptrdiff_t>(first) + 1);
+  }
+}
+
 TimeSpan Outline::times_of(SensorId sensor) const {
   const std::size_t place = place_of(times, sensor, 0, &Times::sensor);
   return place < times.size() && times[place].sensor == sensor ? times[place].span : TimeSpan();

@@ -28,6 +28,9 @@ struct Outline {
   std::vector<SensorId> sensors_with(const KeySet& sought,
                                      std::optional<std::uint32_t> child = {}) const;
 
+  // It then has one span for each of a sensor's sessions, but that the earliest are joined.
+  void cover(const Outline& other);
+
   TimeSpan times_of(SensorId sensor) const;
   std::size_t bytes() const { return keys.size() * sizeof(Keys) + times.size() * sizeof(Times); }
 };

@@ -1,8 +1,10 @@
 #include "history/repair/copier.h"
 
 #include "base/check.h"
+#include "history/blocks/loose_notes.h"
 #include "history/repair/merge.h"
 #include "history/timing.h"
+#include "history/upkeep/sweep.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -322,7 +324,8 @@ void Copier::adopt(Base next) {
   if (would_lose(next)) return stop_copy();
   retention_.heed(*copy_->offer);
   copy_->adopting = true;
-  compactor_.adopt(std::move(next));
+  compactor_.adopt(std::move(next),
+ std::ranges::any_of(copy_->plan->damaged, &FileRef::has_children));
 }
 
 // Horizons stay apart once a retention has been lengthened. A repair can wait for the best peer.
@@ -384,6 +387,10 @@ void Copier::plan_a_merge() {
         for (const FileRef& file : copy_->in_tier) {
           if (!has_any(file, plan->damaged)) copy_->complete->insert(file.name);
         }
+        for (const LateRef& own : store_.base->late.files) {
+          if (own.is_index() && !backfill_.active() && plan->damaged.empty())
+            copy_->complete->insert(own.file.name);
+        }
         copy_->complete_without = without({{beginning_of_time, copy_->offer->at()}}, needed);
         copy_->leaves_files = may_leave_files(*plan);
         copy_->plan = std::make_shared<const MergePlan>(std::move(*plan));
@@ -407,6 +414,9 @@ void Copier::find_lacking() {
     const Instant at = copy_->plan->rises ? copy_->offer->at() : store_.base->at();
     files.wanted = read_by_merge(*copy_->plan, *copy_->offer, at);
   }
+  files.wanted = [wanted = files.wanted, plan = copy_->plan](const FileRef& file) {
+    return wanted(file) && (!file.is_late() || plan->needs_late(file));
+  };
   job_ = true;
   store_.jobs.run(
       Lane::upkeep,
@@ -427,6 +437,7 @@ void Copier::merge_offer() {
   MergeInputs inputs{store_.shape,          copy_->goal, copy_->plan,
                      store_.sources_of({}), {},          rejections_beneath_offer(),
                      compactor_.lapses()};
+  inputs.shape.format = compactor_.format();
   for (const Hold span : copy_->plan->from_log) {
     Sources& log = inputs.log.emplace_back(store_.sources_of({}));
     log.before = store_.checkpoint_before(span.from);
@@ -478,7 +489,12 @@ void Copier::save(const FileRef& file, Bytes bytes) {
   job_ = true;
   store_.jobs.run(
       Lane::upkeep,
-      [folder = store_.tree_folder, file, bytes = std::move(bytes), floor] {
+      [folder = store_.tree_folder, file, bytes = std::move(bytes), floor,
+       is_loose = copy_.has_value()]() -> Result<> {
+        if (const LooseNotes notes(folder, LooseNotes::fetched); is_loose) {
+          TRY(notes.add(file));
+          TRY(notes.sync());
+        }
         return save_fetched(folder, file, bytes, floor);
       },
       [this, task = task_](const Result<>& saved) {

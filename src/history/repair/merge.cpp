@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "history/blocks/block_writer.h"
 #include "history/blocks/index.h"
+#include "history/late/late_index.h"
 #include "history/late/late_writer.h"
 
 namespace freezeframe::storage {
@@ -39,6 +40,7 @@ class Merger {
         next_(plan_.rises ? peers_ : own_) {}
 
   Result<Base> run() && {
+    choose_format();
     describe_spans();
     TRY(gather_files());
     TRY(check_seams());
@@ -48,6 +50,17 @@ class Merger {
   }
 
  private:
+  // A replica that is catching up may have no config, but a file shows what its group has reached.
+  void choose_format() {
+    for (const Base* base : {&own_, &peers_}) {
+      if (base->roots.empty()) continue;
+      const Result<TreeFile> newest = TreeFile::open({tree_.folder().disk, tree_.folder().path},
+                                                     base->roots.back());
+      if (newest && newest->contents().version == raw(BlockFormat::second))
+        inputs_.shape.format = BlockFormat::second;
+    }
+  }
+
   void describe_spans() {
     next_.kept = plan_.kept;
     next_.late = plan_.late;
@@ -237,10 +250,12 @@ class Merger {
       inputs_.lapses.note(expired.records, std::ranges::max(expired.logged), next_);
     });
     writer.expect_overlap();
-    for (const LateRef& file : plan_.late_sources) {
-      TRY(check_room());
-      TRY(writer.add(file));
-    }
+    TRY(for_each_late_file(
+        tree_, plan_.late_sources, [this](const LateRef& each) { return plan_.needs_late(each.file); },
+        [&](const LateRef& file) -> Result<> {
+          TRY(check_room());
+          return writer.add(file);
+        }));
     if (keeps_more) TRY(writer.add(std::move(inputs_.rejections)));
     return writer.store_carried();
   }

@@ -1,6 +1,7 @@
 #include "history/repair/merge_plan.h"
 
 #include "base/check.h"
+#include "history/late/late_index.h"
 #include "history/reading/remote_files.h"
 #include "history/repair/salvage.h"
 #include "wire/amendment_keys.h"
@@ -153,12 +154,30 @@ class Planner {
     if (file.shown) plan_.losses.late_view = either(plan_.losses.late_view, spans);
   }
 
+  // Adds a file's children in its place, wherever it is an index that `opens` and can be read.
+  void add_opened(const LateRef& file, const auto& opens, std::vector<LateRef>& into) const {
+    Tree tree = tree_;
+    const auto children = file.is_index() && opens(file) ? storage::children_of(tree, file)
+                                                         : std::vector<LateRef>();
+    if (!children || children->empty()) return into.push_back(as_a_root(file));
+    for (const LateRef& child : *children) add_opened(child, opens, into);
+  }
+
+  std::vector<LateRef> own_late_files(const auto& opens) const {
+    std::vector<LateRef> files;
+    for (const LateRef& file : own_.late.files) add_opened(file, opens, files);
+    return files;
+  }
+
   // These two return the files that are needed of the peer's.
   std::vector<LateRef> take_peers_late_log() {
     plan_.late = peers_.late;
     const Spans here = common(only_here(), goal_.own);
-    for (const LateRef& file : own_.late.files) {
-      if (here.empty() || peer_has_all_of(file)) continue;
+    const auto adds_any = [&](const LateRef& file) {
+      return !here.empty() && !peer_has_all_of(file);
+    };
+    for (const LateRef& file : own_late_files(adds_any)) {
+      if (!adds_any(file)) continue;
       is_sound(file.file) ? plan_.late_sources.push_back(file) : do_without(file);
     }
     if (peers_.horizon > goal_.logged_through && peers_.late.through >= peers_.at()) {
@@ -174,8 +193,15 @@ class Planner {
     plan_.late = own_.late;
     plan_.late.files.clear();
     std::vector<TimeSpan> missing;
-    for (const LateRef& file : own_.late.files) {
-      if (!has_any(file.file, goal_.damaged)) {
+    // A read may have met the damage before the file came beneath its index.
+    const auto may_have_damage = [this](const LateRef& index) {
+      return std::ranges::any_of(goal_.damaged, [&](const FileRef& each) {
+        return each.is_late() && index.times().meets(each.rejected.least - 1ns, each.rejected.least);
+      });
+    };
+    for (const LateRef& file : own_late_files(may_have_damage)) {
+      const bool is_damaged = std::ranges::count(goal_.damaged, file.file.name, &FileRef::name) > 0;
+      if (!is_damaged) {
         plan_.late.files.push_back(file);
         continue;
       }
@@ -190,14 +216,20 @@ class Planner {
     plan_.late.incomplete =
         either(without(without(plan_.kept, own_.kept_with_late_view()), made_whole),
                plan_.losses.late_view);
-    for (const LateRef& file : peers_.late.files) {
+    const auto is_needed = [missing, horizon = own_.horizon, through = own_.late.through,
+                            needs_old = !made_whole.empty()](TimeSpan own, Instant first_logged) {
       const auto meets = [&](TimeSpan times) {
-        return file.times().least <= times.greatest && times.least <= file.times().greatest;
+        return own.least <= times.greatest && times.least <= own.greatest;
       };
-      const bool is_needed = std::ranges::any_of(missing, meets) ||
-                             (!made_whole.empty() && file.logged.least <= own_.horizon);
-      if (is_needed && file.logged.least <= own_.late.through) plan_.late_sources.push_back(file);
+      return first_logged <= through &&
+             (std::ranges::any_of(missing, meets) || (needs_old && first_logged <= horizon));
+    };
+    for (const LateRef& file : peers_.late.files) {
+      if (is_needed(file.times(), file.logged.least)) plan_.late_sources.push_back(file);
     }
+    plan_.needs_late = [is_needed](const FileRef& file) {
+      return is_needed(file.rejected, logged_in(file).least);
+    };
     return plan_.late_sources;
   }
 

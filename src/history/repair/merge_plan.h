@@ -42,6 +42,8 @@ struct MergePlan {
   // The late log is the peer's if the base rises, and otherwise this replica's.
   LateFiles late;
   std::vector<LateRef> late_sources;  // The other's files, which may have entries that it lacks.
+  // Those that matter, beneath any indexes among them.
+  Tree::Wanted needs_late = [](const FileRef&) { return true; };
   std::optional<Instant> late_from;   // Set if entries that were logged up to here may be missing.
 
   Rollups rollups;

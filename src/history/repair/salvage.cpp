@@ -3,7 +3,7 @@
 #include <charconv>
 #include <set>
 
-#include "history/late/late_file.h"
+#include "history/late/late_index.h"
 #include "history/late/late_part.h"
 
 namespace freezeframe::storage {
@@ -54,8 +54,14 @@ Result<FileRef> describe(const Folder& folder, FileName name) {
   const ByteSpan last_part = TRY(Block(file).last_part());
   Records rejected;
   std::vector<Verdict> reasons;
-  if (!get_late_part(last_part, rejected, reasons))
-    return fail(ErrorCode::damaged, "it is a file of the late log");
+  if (!get_late_part(last_part, rejected, reasons)) {
+    const Result<LateDetails> details = deserialize<LateDetails>(last_part);
+    if (!details || details->tags.empty()) return fail(ErrorCode::damaged, "its end is malformed");
+    TimeSpan logged;
+    for (const LateDetails::Tag& tag : details->tags) logged.cover({tag.logged, tag.logged});
+    ref.rejected = {ref.from + 1ns, ref.to};
+    return as_beneath_an_index(ref, logged);
+  }
   for (const Instant time : rejected.stamp) ref.rejected.cover({time, time});
   return ref;
 }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "history/late/late_index.h"
 #include "history/reading/remote_files.h"
 
 namespace freezeframe::storage {
@@ -46,24 +47,46 @@ std::optional<NextFile> last_before(const Tree& tree, const std::vector<FileRef>
   return std::nullopt;
 }
 
-std::optional<NextFile> next_late_file(const Base& base, ScrubOrder order, FilePosition position) {
-  const auto precedes = [order](FilePosition one, FilePosition other) {
-    return order == ScrubOrder::oldest_first ? one < other : other < one;
+}  // namespace
+
+std::optional<NextFile> next_late_file(Tree tree, ScrubOrder order, FilePosition position,
+                                       const Tree::Wanted& opens) {
+  const bool rises = order == ScrubOrder::oldest_first;
+  const auto precedes = [rises](FilePosition one, FilePosition other) {
+    return rises ? one < other : other < one;
   };
   std::optional<NextFile> next;
-  for (const LateRef& late : base.late.files) {
-    const FilePosition own = position_of(late);
-    if (precedes(position, own) && (!next || precedes(own, next->position)))
-      next = {late.file, own};
+  const auto is_better = [&](FilePosition first, FilePosition last) {
+    return precedes(position, last) && (!next || precedes(first, next->position));
+  };
+  // The likeliest is taken first, so that few indexes need be opened.
+  std::vector<LateRef> left;
+  const auto add = [&](const std::vector<LateRef>& files) {
+    for (const LateRef& late : files) {
+      if (const FilePosition own = position_of(late); is_better(own, own)) next = {late.file, own};
+    }
+    const auto first = static_cast<std::ptrdiff_t>(left.size());
+    std::ranges::copy_if(files, std::back_inserter(left), &LateRef::is_index);
+    if (rises) std::reverse(left.begin() + first, left.end());
+  };
+  for (add(tree.base().late.files); !left.empty();) {
+    const LateRef index = left.back();
+    left.pop_back();
+    const FilePosition least{index.logged.least};
+    const FilePosition greatest = after_all_at(index.logged.greatest);
+    if ((rises ? is_better(least, greatest) : is_better(greatest, least)) && opens(index.file))
+      add(children_of(tree, index).value_or(std::vector<LateRef>()));
   }
   return next;
 }
 
-}  // namespace
-
 std::optional<NextFile> next_file(const Tree& tree, FileKind kind, ScrubOrder order,
                                   FilePosition position) {
-  if (kind == FileKind::late) return next_late_file(tree.base(), order, position);
+  if (kind == FileKind::late) {
+    return next_late_file(tree, order, position, [&](const FileRef& index) {
+      return !is_for_the_tier(tree.folder(), index);
+    });
+  }
   const std::vector<FileRef>& roots = roots_of(tree.base(), kind);
   return order == ScrubOrder::oldest_first ? first_after(tree, roots, position)
                                            : last_before(tree, roots, position);

@@ -43,6 +43,10 @@ struct NextFile {
 std::optional<NextFile> next_file(const Tree& tree, FileKind kind, ScrubOrder order,
                                   FilePosition position);
 
+// The same for the late log, with the indexes for which `opens` holds.
+std::optional<NextFile> next_late_file(Tree tree, ScrubOrder order, FilePosition position,
+                                       const Tree::Wanted& opens);
+
 // Of the newest file of that kind that the base keeps, if there is one. It does not block.
 std::optional<FilePosition> newest_position(const Base& base, FileKind kind);
 

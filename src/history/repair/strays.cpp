@@ -13,6 +13,9 @@ Result<std::vector<FileRef>> list_local(Tree tree, const Tree::Wanted& wanted,
                                         std::vector<FileRef>& absent) {
   std::vector<FileRef> roots = tree.base().roots;
   std::ranges::copy(tree.base().rollups.roots, std::back_inserter(roots));
+  for (const LateRef& late : tree.base().late.files) {
+    if (late.is_index()) roots.push_back(late.file);
+  }
   return tree.list(roots, [&](const FileRef& ref) {
     if (!wanted(ref)) return false;
     if (!ref.has_children() || !is_absent(tree.folder(), ref.name)) return true;

@@ -4,7 +4,7 @@
 #include "history/blocks/index.h"
 #include "history/keys/expired_counts.h"
 #include "history/late/late_writer.h"
-#include "history/repair/strays.h"
+#include "history/upkeep/sweep.h"
 #include "wire/amendment_keys.h"
 
 namespace freezeframe::storage {
@@ -66,6 +66,7 @@ Result<> change_late_log(ChangeInputs& inputs, BaseChange& change) {
     next.late.through = next.at();
   }
   TRY(writer.sift());
+  if (inputs.indexes_late_log && TRY(has_room_to_spare(inputs))) TRY(writer.index());
   change.dropped = writer.dropped();
   return {};
 }
@@ -219,18 +220,6 @@ Result<std::vector<FileRef>> drop_expired(Base& next, Tree& tree, const Lapses& 
   }
   std::erase_if(next.roots, [&](const FileRef& ref) { return !next.keeps(ref); });
   return expired;
-}
-
-Result<> sweep(const Tree& tree) {
-  const Folder& folder = tree.folder();
-  const Leftovers leftovers = TRY(find_leftovers(tree));
-  for (const std::string& name : leftovers.garbage) TRY(folder.disk->remove(folder.path_of(name)));
-  return {};
-}
-
-Result<> remove_all(const Folder& folder, const std::vector<FileRef>& files) {
-  for (const FileRef& ref : files) TRY(folder.disk->remove(folder.path_of(file_name(ref.name))));
-  return {};
 }
 
 }  // namespace freezeframe::storage

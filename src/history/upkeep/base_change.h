@@ -37,6 +37,7 @@ struct ChangeInputs {
   bool has_revisions = false;  // So rejected records go to the files of the late log.
   bool live = false;
   std::vector<BatchRef> expiring;  // With records up to the new base, if their counts matter.
+  bool indexes_late_log = false;
 };
 
 struct BaseChange {
@@ -60,10 +61,5 @@ Result<BaseChange> make_change(ChangeInputs& inputs);
 
 // Takes out of `next` the files of `tree` that it does not keep. Returns them, if all were found.
 Result<std::vector<FileRef>> drop_expired(Base& next, Tree& tree, const Lapses& lapses);
-
-// Removes every file that is not in the tree.
-Result<> sweep(const Tree& tree);
-
-Result<> remove_all(const Folder& folder, const std::vector<FileRef>& files);
 
 }  // namespace freezeframe::storage

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "history/blocks/block_writer.h"
 #include "history/timing.h"
+#include "history/upkeep/sweep.h"
 #include "log/twin_file.h"
 
 namespace freezeframe::storage {
@@ -16,6 +17,14 @@ constexpr std::ptrdiff_t closed_streams_max = 64;
 constexpr std::size_t base_bytes_per_sensor = 100;
 constexpr std::size_t small_base_bytes = 1 << 20;
 constexpr Duration expiry_put_off_max = 10s;
+
+// The base lists no more files as loose. If there are more, a crash costs a whole sweep.
+constexpr std::size_t loose_files_max = 1024;
+
+void add_loose(Base& base, const std::vector<FileRef>& files) {
+  if (base.loose && base.loose->size() + files.size() > loose_files_max) base.loose.reset();
+  if (base.loose) base.loose->insert(base.loose->end(), files.begin(), files.end());
+}
 
 }  // namespace
 
@@ -34,6 +43,7 @@ void Compactor::configure(const Config& config) {
   has_revisions_ = config.has_side_streams();
   rolls_up_late_ = has_revisions_ && config.level >= FeatureLevel::release_0_10;
   retention_.set(settings);
+  indexes_late_log_ = config.level >= FeatureLevel::release_0_10;
   retention_.note_absences(config);
   const bool will_rewrite = !retention_.is_brief() || shape_.rewrites_all;
   store_.edge_hashes = !is_live_ || !will_rewrite || config.level < FeatureLevel::release_0_9;
@@ -258,6 +268,7 @@ void Compactor::build(const BaseStep& step) {
                       has_revisions_,
                       store_.frontier != end_of_time};
   inputs.shape.format = format_;
+  inputs.indexes_late_log = indexes_late_log_;
   // Each slice repeats the picture, and such a block must be no larger than its log.
   if (is_cramped() && retention_.is_pressed()) inputs.shape.slice_records = shape_.block_bytes;
   if (step.to > base.at()) inputs.rejections = store_.index.with_rejections(step.to);
@@ -290,6 +301,7 @@ void Compactor::build(const BaseStep& step) {
         }
         note_rewrite(next, first_stamp);
         next.sensor_tails = *store_.sensor_tails;
+        next.loose = still_loose();
         commit(std::move(*change), false);
       });
 }
@@ -316,7 +328,7 @@ double Compactor::growth() const {
   return bytes / span.count();
 }
 
-void Compactor::adopt(Base offered) {
+void Compactor::adopt(Base offered, bool lacks_an_index) {
   const Base& own = *store_.base;
   CHECK(!busy_ && offered.at() >= own.at(), "a peer's base cannot be adopted");
   Result<Checkpoint> checkpoint = Checkpoint::from(offered.checkpoint);
@@ -327,9 +339,15 @@ void Compactor::adopt(Base offered) {
   }
   // The peer may still keep what has expired here, and those files were not copied.
   offered.add_lapsed_of(own);
+  offered.loose = lacks_an_index ? std::nullopt : still_loose();
+  add_loose(offered, own.all_roots());
   busy_ = true;
   began_under_ = retention_.version();
   commit({std::move(offered), std::move(*checkpoint), {}}, true);
+}
+
+std::optional<std::vector<FileRef>> Compactor::still_loose() const {
+  return swept_ ? std::vector<FileRef>() : store_.base->loose;
 }
 
 void Compactor::commit(BaseChange change, bool adopted) {
@@ -346,11 +364,14 @@ void Compactor::commit(BaseChange change, bool adopted) {
   const Folder files = store_.all_files();
   run_on_files(
       store_.jobs, files,
-      [folder = store_.folder, grown = Tree(files, grown), base, lapses = lapses()]() mutable {
+      [folder = store_.folder, grown = Tree(files, grown), base, lapses = lapses(),
+       dropped = change.dropped]() mutable {
         Expired expired = drop_expired(*base, grown, lapses);
+        add_loose(*base, dropped);
+        expired ? add_loose(*base, *expired) : base->loose.reset();
         return std::pair(TwinFile(folder, base_name).save(serialize(*base)), std::move(expired));
       },
-      [this, base, adopted, dropped = std::move(change.dropped),
+      [this, base, adopted, dropped = change.dropped,
        checkpoint = std::move(change.checkpoint)](std::pair<Result<>, Expired> saved) mutable {
         if (!saved.first) return store_.on_failed(saved.first.error());
         if (adopted) {
@@ -369,12 +390,10 @@ void Compactor::commit(BaseChange change, bool adopted) {
 
 // This follows the install, so a query that misses a file can see that its base is out of date.
 void Compactor::tidy(std::vector<FileRef> expired) {
-  busy_ = !swept_ || !expired.empty();
-  if (!busy_) return;
   store_.jobs.run(
       Lane::upkeep,
       [tree = Tree(store_.tree_folder, store_.base), expired = std::move(expired), swept = swept_] {
-        return swept ? remove_all(tree.folder(), expired) : sweep(tree);
+        return swept ? sweep_after_change(tree, expired) : sweep(tree);
       },
       [this](const Result<>& removed) {
         busy_ = false;

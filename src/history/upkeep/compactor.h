@@ -35,9 +35,12 @@ class Compactor {
 
   // The peer's files are all here, and its base is not beneath ours. Call it only when idle.
   // Whatever that base lacks is deleted, so only `Copier::adopt` may call this.
-  void adopt(Base offered);
+  // If an index of this replica's is damaged, only a listing can find the files beneath it.
+  void adopt(Base offered, bool lacks_an_index);
 
   Lapses lapses() const { return {store_.sensor_tails, stamps_ahead_max_}; }
+
+  BlockFormat format() const { return format_; }  // Of new blocks.
 
   bool busy() const { return busy_; }
 
@@ -78,6 +81,8 @@ class Compactor {
   bool keeps_too_much() const;
   bool needs_saving_again() const;
   void build(const BaseStep& step);
+  // The files that may be garbage, from before this change. Empty if they are not known.
+  std::optional<std::vector<FileRef>> still_loose() const;
   void commit(BaseChange change, bool adopted);
   void tidy(std::vector<FileRef> expired);
   void stop(const Error& error, const BaseStep& step);
@@ -96,6 +101,7 @@ class Compactor {
   bool has_revisions_ = false;
   bool rolls_up_late_ = false;
   bool awaits_files_ = false;
+  bool indexes_late_log_ = false;
   Instant revision_wanted_ = end_of_time;
   std::uint64_t began_under_ = 0;
   std::uint64_t free_bytes_ = UINT64_MAX;

@@ -1,5 +1,6 @@
 #include "history/upkeep/late_rollups.h"
 
+#include "history/late/late_index.h"
 #include "history/upkeep/rollup_writer.h"
 #include "wire/amendment_keys.h"
 
@@ -154,16 +155,17 @@ Result<> LateLeaves::for_each_due(Hold span, const Selection& sensors, const Tak
     })));
     return true;
   };
-  for (const LateRef& file : tree_.base().late.files) {
+  const auto may_have_any = [&](const LateRef& file) {
     const TimeSpan dues = file.shown
                               ? TimeSpan{std::max(file.logged.least, file.times().least),
                                          std::max(file.logged.greatest, file.times().greatest)}
                               : file.logged;
-    if (!dues.meets(span.from, span.to)) continue;
-    TRY(LateFile(tree_, file, details_)
-            .scan(beginning_of_time, file.shown ? span.to : end_of_time, sensors, take_those_due));
-  }
-  return {};
+    return dues.meets(span.from, span.to);
+  };
+  return for_each_late_file(tree_, tree_.base().late.files, may_have_any, [&](const LateRef& file) {
+    return LateFile(tree_, file, details_)
+        .scan(beginning_of_time, file.shown ? span.to : end_of_time, sensors, take_those_due);
+  });
 }
 
 Result<Instant> LateLeaves::find_first(Hold span) {

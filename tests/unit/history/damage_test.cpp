@@ -441,11 +441,12 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   fill(100);
   // A base has only gained fields at its end, so the sum starts from that of the first release.
   Bytes first_base = serialize(Base());
-  first_base.resize(
-      first_base.size() - serialize(LateFiles()).size() - serialize(std::optional<Ages>()).size() -
-      serialize(KeyRuns()).size() - serialize(ExpiredCounts()).size() -
-      serialize(std::vector<EarlyLapse>()).size() - serialize(std::vector<KeySpan>()).size() -
-      serialize(TieredFiles()).size() - serialize(Rollups()).size());
+  first_base.resize(first_base.size() - serialize(LateFiles()).size() -
+                    serialize(std::optional<Ages>()).size() - serialize(KeyRuns()).size() -
+                    serialize(ExpiredCounts()).size() -
+                    serialize(std::vector<EarlyLapse>()).size() -
+                    serialize(std::vector<KeySpan>()).size() - serialize(TieredFiles()).size() -
+                    serialize(Rollups()).size() - serialize(Base().loose).size());
   // So have its sensor tails, which follow its checkpoint: one list.
   const std::size_t tails_at = sizeof(std::uint32_t) + serialize(CheckpointEntry()).size();
   const auto tails_size = load<std::uint32_t>(&first_base[tails_at]);
@@ -458,6 +459,18 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   EXPECT_EQ(sum, 1245185658096123701U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 7957433480148055075U);
+}
+
+TEST_F(Damage, TheFilesOfTheSecondFormatHaveTheirGoldenBytes) {
+  traffic.in_tables = true;
+  traffic.config.level = FeatureLevel::release_0_9;
+  fill(100);
+  std::uint64_t sum = 0;
+  for (const auto& [path, ref] : refs_by_path()) {
+    ASSERT_EQ(TreeFile::open(tree_folder(), ref)->contents().version, raw(BlockFormat::second));
+    sum = checksum(rig.disk.files().at(path), sum);
+  }
+  EXPECT_EQ(sum, 11727519138123002474U);
 }
 
 }  // namespace

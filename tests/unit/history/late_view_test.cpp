@@ -50,6 +50,7 @@ class Group {
     config.settings.kind = DatasetKind::live;
     config.roster = {NodeId{0}, NodeId{1}};
     config.revisions_from = beginning_of_time;
+    if (seed % 4 != 0) config.level = own_level;
     config.streams_opened = batches_.size();
     for (std::uint64_t id = 1; id <= batches_.size(); ++id)
       config.streams.push_back({StreamId{id}});
