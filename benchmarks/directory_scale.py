@@ -7,15 +7,21 @@ Usage: directory_scale.py CASE SIZE...
   idle GROUPS      the writer's CPU and traffic
   clients COUNT    each asks the writer for news once a second, as a gateway does
   holds COUNT      what a retag costs beside so many holds
-  sensors COUNT    a failover, and what another's edit costs a gateway
+  sensors COUNT    a read, a write, `status`, a gateway and a failover among so many sensors
+  edits COUNT      a client's start, and the directory's memory and restart, after so many retags
+                   of 10,000 sensors beside 800 holds
 """
 
 import contextlib
+import datetime
+import itertools
 import json
 import os
+import random
 import resource
 import signal
 import socket
+import statistics
 import struct
 import subprocess
 import sys
@@ -23,7 +29,7 @@ import tempfile
 import time
 import tomllib
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +38,7 @@ from node_scaling import PROGRAM, scrape
 HOST = "127.6.6.7"
 PORT = int(os.environ.get("FREEZEFRAME_PORT", 7400))
 SAMPLE_S = 5
+FLOAT64 = 1  # As a ChannelType.
 
 
 def ff(*words: object) -> str:
@@ -75,27 +82,46 @@ def seconds(*words: object) -> float:
     return time.monotonic() - start
 
 
+def cost(*words: object) -> str:
+    """Of the middle one of five runs."""
+    runs = []
+    for _ in range(5):
+        with tempfile.NamedTemporaryFile("r") as peak:
+            start = time.monotonic()
+            subprocess.run(["/usr/bin/time", "-f%M", "-o", peak.name, PROGRAM, *map(str, words)],
+                           check=True, capture_output=True)
+            runs.append((time.monotonic() - start, int(peak.read())))
+    took, kilobytes = sorted(runs)[2]
+    return f"{1000 * took:.0f} ms and {kilobytes / 1024:.0f} MB"
+
+
+def times_in_audit(what: str) -> list[float]:
+    rows = next(iter(json.loads(ff("audit", "--json")).values()))
+    return [datetime.datetime.fromisoformat(row["when"]).timestamp() for row in rows
+            if row["what"] == what and row["who"] == "the directory"]
+
+
 def rack(groups: int) -> str:
+    """It goes by the audit, since `status` of every node would be much of the load."""
     with cluster(groups, spares=groups + 1) as (_, nodes):
         ff("replace", "--after", "2s")
         time.sleep(2)
-        lost = {node["id"]: node["pid"] for node in nodes
-                if node["rack"] == "rack-2" and node["state"] != "spare"}
-        start, used = time.monotonic(), sum(cpu_s(node["pid"]) for node in nodes[:2])
-        for pid in lost.values():
-            os.kill(pid, signal.SIGKILL)
-        whole, begun_s = 0, None
-        while whole < groups and time.monotonic() < start + 30:
-            time.sleep(1)
-            page = subprocess.run([PROGRAM, "status", "--json"], capture_output=True).stdout
-            shown = json.loads(page or "{}").get("groups", [])
-            is_whole = [len(set(group["members"]) - set(lost)) == 3 for group in shown]
-            whole = sum(is_whole)
-            if shown and all(done or group["replacing"] for done, group in zip(is_whole, shown)):
-                begun_s = begun_s or round(time.monotonic() - start, 1)
-        used = sum(cpu_s(node["pid"]) for node in nodes[:2]) - used
-        return (f"all begun within {begun_s} s, {whole} whole within "
-                f"{time.monotonic() - start:.1f} s; {used:.2f} CPU s")
+        lost = [node for node in nodes if node["rack"] == "rack-2" and node["state"] != "spare"]
+        writer, rosters = writer_of(nodes), len(times_in_audit("roster"))
+        start, used = time.time(), cpu_s(writer["pid"])
+        for node in lost:
+            os.kill(node["pid"], signal.SIGKILL)
+        slowest = 0.0
+        while len(times_in_audit("roster")) < rosters + groups + 1 and time.time() < start + 60:
+            slowest = max(slowest, seconds("at", "now", "--wait", "60s"))
+            time.sleep(0.5)
+        begun, ended = times_in_audit("replacement"), times_in_audit("roster")[rosters:]
+        used = cpu_s(writer["pid"]) - used
+        sent = [scrape(node["address"])["sent_messages_total"] for node in nodes[:2]]
+        return (f"{len(begun)} begun within {max(begun) - start:.1f} s, {len(ended)} done within "
+                f"{max(ended) - start:.1f} s; the writer took {used:.2f} CPU s, and sent "
+                f"{sent[writer['id']] / sum(sent):.0%} of two replicas' messages; the slowest "
+                f"picture took {slowest:.2f} s")
 
 
 def idle(groups: int) -> str:
@@ -113,16 +139,28 @@ def sized(*fields: bytes) -> bytes:
     return struct.pack("<I", sum(map(len, fields))) + b"".join(fields)
 
 
+def text(words: str) -> bytes:
+    return sized(words.encode())
+
+
+def greeting_to(node: Any, folder: Path) -> bytes:
+    name = tomllib.loads((folder / "cluster.toml").read_text())["id"]
+    return b"\xf1" + sized(sized(struct.pack("<H", 1), text(name),
+                                 struct.pack("<BBI", 0, 1, node["id"])))
+
+
+def to_the_directory(request: int, kind: int, body: bytes) -> bytes:
+    """As in docs/formats.md."""
+    return b"\xf3" + sized(sized(struct.pack("<IB", 0xFFFFFFFF, 4),
+                                 sized(struct.pack("<QB", request, kind), body)))
+
+
 def clients(count: int) -> str:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with cluster(1) as (folder, nodes), contextlib.ExitStack() as stack:
         writer = writer_of(nodes)
-        name = tomllib.loads((folder / "cluster.toml").read_text())["id"].encode()
-        greeting = b"\xf1" + sized(sized(struct.pack("<H", 1), sized(name),
-                                         struct.pack("<BBI", 0, 1, writer["id"])))
-        # An AskEntries for those after the thousandth, as in docs/formats.md.
-        ask = sized(struct.pack("<QB", 1, 2), sized(struct.pack("<BQ", 1, 1000)))
-        poll = b"\xf3" + sized(sized(struct.pack("<IB", 0xFFFFFFFF, 4), ask))
+        greeting = greeting_to(writer, folder)
+        poll = to_the_directory(1, 2, sized(struct.pack("<BQ", 1, 1000)))  # For later entries.
         served = []
         for _ in range(count):
             peer = stack.enter_context(socket.create_connection((HOST, PORT + writer["id"]), 10))
@@ -159,25 +197,62 @@ def holds(count: int) -> str:
                 f"takes {min(seconds('hold', 'list') for _ in range(3)):.3f} s")
 
 
+def point(nth: int) -> str:
+    return f"sub-{nth // 1500:04}/point-{nth:07}"
+
+
+def register_points(count: int) -> None:
+    for first in range(0, count, 30_000):
+        ff("sensors", *map(point, range(first, min(first + 30_000, count))), "--add", "v", "--tag",
+           f"area={first}", "--tag", "revision=0")
+
+
+def some_names(count: int) -> list[str]:
+    """The options for 30 points, each of which is given a record."""
+    names = [point(nth) for nth in random.sample(range(count), 30)]
+    lines = "".join(json.dumps({"sensor": name, "values": {"v": 1}}) + "\n" for name in names)
+    subprocess.run([PROGRAM, "write"], input=lines, text=True, check=True, capture_output=True)
+    return [f"--sensors={name}" for name in names]
+
+
+def http_write_ms(name: str) -> float:
+    body = json.dumps({"sensor": name, "values": {"v": 2}}).encode()
+    request = urllib.request.Request(f"http://{HOST}:{PORT + 99}/v1/write", body,
+                                     {"Content-Type": "application/x-ndjson"})
+    start = time.monotonic()
+    with urllib.request.urlopen(request) as answer:
+        assert b"saved" in answer.read()
+    return 1000 * (time.monotonic() - start)
+
+
+def restart_s(folder: Path) -> float:
+    """From the start of every node until a change is saved."""
+    ff("local", "down", "--dir", folder)
+    start = time.monotonic()
+    ff("local", "up", "--dir", folder)
+    ff("sensors", f"after-{time.time_ns()}", "--add", "v")
+    return time.monotonic() - start
+
+
 def sensors(count: int) -> str:
     with cluster(2) as (folder, nodes), contextlib.ExitStack() as stack:
-        def start(*words: object) -> subprocess.Popen[str]:
+        def start(*words: object, stdout: Any = subprocess.PIPE) -> subprocess.Popen[str]:
             child = subprocess.Popen([PROGRAM, *map(str, words)], stdin=subprocess.PIPE,
-                                     stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+                                     stdout=stdout, stderr=subprocess.DEVNULL, text=True)
             stack.callback(child.wait)
             stack.callback(child.terminate)
             return child
 
-        for first in range(0, count, 100_000):
-            ff("sensors", *(f"p{nth}" for nth in range(first, min(first + 100_000, count))),
-               "--add", "v")
+        register_points(count)
+        start("serve", "--allow-writes", "--listen", f"{HOST}:{PORT + 99}")
         with open(folder / "gateway.toml", "w") as config:
-            devices = subprocess.Popen([PROGRAM, "simulate", "--c37118", f"{HOST}:{PORT + 100}",
-                                        "--devices", "20", "--rate", "30"], stdout=config,
-                                       stderr=subprocess.DEVNULL)
-        stack.callback(devices.wait)
-        stack.callback(devices.terminate)
-        time.sleep(1)
+            start("simulate", "--c37118", f"{HOST}:{PORT + 100}", "--devices", 20, "--rate", 30,
+                  stdout=config)
+        time.sleep(5)
+        writes = [http_write_ms(point(random.randrange(count))) for _ in range(21)]
+        found = [f"`at` of 30 names takes {cost('at', 'now', *some_names(count))}",
+                 f"of a pattern {cost('at', 'now', '--sensors', 'sub-0003/point-000450?')}",
+                 f"an HTTP write {statistics.median(writes):.0f} ms", f"`status` {cost('status')}"]
         gateway = start("gateway", folder / "gateway.toml")
         assert gateway.stdout and any("ready" in line for line in gateway.stdout)
         retag(1)
@@ -188,24 +263,69 @@ def sensors(count: int) -> str:
         time.sleep(3)
         after = copy.stat()
         written = after.st_size - (before.st_size if after.st_ino == before.st_ino else 0)
-        script = start("write", "--wait", "60s")
+        writer = writer_of(nodes)
+        found += [f"a gateway peaks at {proc(gateway.pid, 'status', 'VmHWM') / 1024:.0f} MB, and "
+                  f"writes {written} bytes for a retag",
+                  f"the writer has {proc(writer['pid'], 'status', 'RssAnon') / 1024:.0f} MB"]
+        os.kill(writer["pid"], signal.SIGKILL)
+        found.append(f"a failover takes {seconds('sensors', 'second', '--add', 'v'):.2f} s")
+        stack.close()
+        found.append(f"a restart {restart_s(folder):.1f} s")
+    return "; ".join(found)
 
-        def register(name: str) -> float:
-            assert script.stdin and script.stdout
-            began = time.monotonic()
-            print(json.dumps({"sensor": name, "values": {"v": 1}}), file=script.stdin, flush=True)
-            script.stdout.readline()
-            return time.monotonic() - began
 
-        register("first")
-        os.kill(writer_of(nodes)["pid"], signal.SIGKILL)
-        failover = register("second")
-    return (f"a gateway writes {written} bytes for a retag; a new sensor is saved {failover:.2f} s "
-            "after the writer is killed")
+def ask_for_changes(changes: Iterable[bytes], writer: Any, folder: Path) -> None:
+    """Eight are in flight at a time. A command for each would take hours."""
+    with socket.create_connection((HOST, PORT + writer["id"]), 10) as peer:
+        answers = peer.makefile("rb")
+
+        def await_frame(kind: bytes) -> None:
+            while True:
+                header = answers.read(5)
+                answers.read(struct.unpack("<I", header[1:])[0])
+                if header[:1] == kind:
+                    return
+
+        peer.sendall(greeting_to(writer, folder))
+        await_frame(b"\xf1")
+        rest = iter(changes)
+        while some := list(itertools.islice(rest, 8)):
+            peer.sendall(b"".join(to_the_directory(random.getrandbits(64), 0, sized(each))
+                                  for each in some))
+            for _ in some:
+                await_frame(b"\xf3")
+
+
+def as_a_hold(start: int) -> bytes:
+    return b"\x0b" + sized(text("live"), struct.pack("<qq", start, start + 3 * 10**9), text("why"))
+
+
+def as_a_retag(name: str, revision: int) -> bytes:
+    one = struct.pack("<I", 1)
+    channel = sized(text("v"), sized(struct.pack("<BI", FLOAT64, 8)))
+    tag = sized(text("revision"), text(str(revision)))
+    return b"\x05" + sized(text("live"), one, sized(text(name), one, channel, one, tag))
+
+
+def edits(count: int) -> str:
+    with cluster(3) as (folder, nodes):
+        register_points(10_000)
+        names, writer = some_names(10_000), writer_of(nodes)
+        ask_for_changes((as_a_hold(time.time_ns() + nth * 10**10) for nth in range(800)), writer,
+                        folder)
+        start, before = time.monotonic(), logged_bytes(nodes[1])
+        ask_for_changes((as_a_retag(point(nth % 10_000), nth + 1) for nth in range(count)), writer,
+                        folder)
+        rate, each = count / (time.monotonic() - start), (logged_bytes(nodes[1]) - before) / count
+        assert f"revision={count}" in ff("sensors", point((count - 1) % 10_000))
+        memory = proc(writer["pid"], "status", "RssAnon") / 1024
+        return (f"{rate:.0f} a second, of {each:.0f} bytes each; the writer has {memory:.0f} MB; "
+                f"`at` of 30 names takes {cost('at', 'now', *names)}, and of all "
+                f"{cost('at', 'now')}; a restart takes {restart_s(folder):.1f} s")
 
 
 CASES: dict[str, Callable[[int], str]] = {each.__name__: each
-                                          for each in (rack, idle, clients, holds, sensors)}
+                                          for each in (rack, idle, clients, holds, sensors, edits)}
 
 if __name__ == "__main__":
     if len(sys.argv) < 3 or sys.argv[1] not in CASES:

@@ -37,7 +37,7 @@ Result<Obstacles> await_no_obstacle(Admin& admin, const Nodes& nodes, Duration w
 
 Result<> run(const Options& options) {
   const Duration wait = options.wait ? *TRY(parse_limit("--wait", *options.wait)) : 0ns;
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::reader));
   Nodes nodes;
   for (const std::uint32_t id : std::set(options.nodes.begin(), options.nodes.end())) {
     if (std::ranges::count(admin->cluster().nodes, NodeId{id}, &NodeEntry::id) == 0)

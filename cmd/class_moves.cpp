@@ -127,7 +127,8 @@ class Stragglers {
 Result<> adopt_briefly(const std::string& cluster, const std::string& dataset,
                        const std::vector<SensorId>& ids) {
   if (ids.empty()) return {};
-  const auto writer = TRY(Gateway::open(cluster, {.dataset = dataset}));
+  const auto writer =
+      TRY(Gateway::open(cluster, {.dataset = dataset, .catalog = CatalogUse::minimal}));
   TRY(writer->adopt(ids));
   TRY(writer->wait_until_ready());
   return writer->finish();

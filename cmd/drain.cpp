@@ -32,7 +32,7 @@ Result<std::set<NodeId>> nodes_in_rack(const ClusterFile& cluster, const std::st
 Result<> drain(const DrainOptions& options) {
   if (options.nodes.empty() && options.racks.empty())
     return fail(ErrorCode::usage, "give the nodes, or --rack");
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::admin));
   std::set<NodeId> nodes;
   for (const std::uint32_t id : options.nodes) nodes.insert(NodeId{id});
   for (const std::string& rack : options.racks)

@@ -124,6 +124,7 @@ Result<> run(Reading& reading, const Arguments& arguments) {
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
+  reading->hold_every_sensor();
   const auto arguments = std::make_shared<Arguments>();
   for (const char* flag : {"--json", "--format", "--counts"})
     app.remove_option(app.get_option(flag));

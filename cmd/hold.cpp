@@ -38,9 +38,9 @@ std::string table_of(const std::vector<EventHold>& holds) {
 Result<> add(const Options& options) {
   const Moments moments = TRY(Moments::parse({options.from, options.to}, options.zone));
   const std::unique_ptr<Reader> reader =
-      TRY(Reader::connect(options.common.cluster, options.dataset));
+      TRY(Reader::connect(options.common.cluster, options.dataset, 0, CatalogUse::minimal));
   const std::vector<Instant> span = TRY(moments.resolve(*reader, {}));
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::admin));
   const std::uint32_t id = TRY(admin->add_hold({options.dataset, span[0], span[1], options.why}));
   const EventHold hold{id, span[0], span[1], options.why};
   options.common.print(json_of(hold), table_of({hold}));
@@ -50,7 +50,7 @@ Result<> add(const Options& options) {
 }
 
 Result<> list(const Options& options) {
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::reader));
   const CatalogPtr catalog = TRY(fetch_catalog(*admin));
   const std::vector<EventHold>& holds = TRY(catalog->dataset(options.dataset))->holds;
   Json listed = Json::array();
@@ -60,7 +60,7 @@ Result<> list(const Options& options) {
 }
 
 Result<> drop(const Options& options) {
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::admin));
   TRY(TRY(admin->catalog())->dataset(options.dataset));
   TRY(admin->change(DropHold{options.dataset, options.id}));
   options.common.print({{"dropped", options.id}}, fmt::format("Dropped hold {}.\n", options.id));

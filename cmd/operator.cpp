@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "directory/scope.h"
 #include "text/cells.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
@@ -18,6 +19,12 @@ void OperatorOptions::add_to(CLI::App& app) {
 Result<std::unique_ptr<Admin>> OperatorOptions::connect(Role role) const {
   std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster, role));
   admin->set_notices([](const std::string& text) { fmt::print(stderr, "{}\n", printable(text)); });
+  return admin;
+}
+
+Result<std::unique_ptr<Admin>> OperatorOptions::connect_lightly(Role role, bool counts) const {
+  std::unique_ptr<Admin> admin = TRY(connect(role));
+  admin->hold_only(std::make_shared<directory::Wishes>(CatalogUse::minimal, counts));
   return admin;
 }
 

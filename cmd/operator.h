@@ -17,6 +17,9 @@ struct OperatorOptions {
 
   Result<std::unique_ptr<Admin>> connect(Role role) const;
 
+  // For a command that needs few of the sensors, and wishes for those. `counts` is as in Wishes.
+  Result<std::unique_ptr<Admin>> connect_lightly(Role role, bool counts = false) const;
+
   // Prints whichever form was asked for.
   void print(const nlohmann::ordered_json& as_json, std::string_view as_text) const;
 };

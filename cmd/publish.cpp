@@ -108,6 +108,7 @@ struct Publish {
 Action define(CLI::App& app) {
   const auto publish =
       std::make_shared<Publish>(Publish{Reading::define(app, Reading::Scope::final_records)});
+  publish->reading->hold_every_sensor();
   // The frames have a format of their own, and a stall is waited out.
   app.remove_option(app.get_option("--format"));
   app.remove_option(app.get_option("--wait"));

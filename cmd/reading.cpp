@@ -117,7 +117,7 @@ void Reading::add_long(CLI::App& app) {
 // The directory may be restarting too, so the caller's wait also covers that.
 Result<std::unique_ptr<Reader>> Reading::connect() const {
   for (const Uptime began = steady_now();; std::this_thread::sleep_for(10ms)) {
-    auto reader = Reader::connect(cluster_, dataset_);
+    auto reader = Reader::connect(cluster_, dataset_, 0, use_);
     if (reader || reader.error().code != ErrorCode::unavailable ||
         steady_now() - began >= options_.wait) {
       return reader;
@@ -160,7 +160,12 @@ Result<std::vector<Instant>> Reading::open(std::span<const std::string> conditio
   }
   const Moments moments = TRY(Moments::parse(texts, zone_));
   reader_ = TRY(connect());
-  if (is_of_records_) options_ = reader_->with_read_classes(std::move(options_));
+  if (is_of_records_) {
+    // Only the names show whether a pattern is one, and only then are the classes known.
+    TRY(reader_->fetch_sensors(options_, conditions));
+    options_ = reader_->with_read_classes(std::move(options_));
+    TRY(reader_->fetch_sensors(options_, conditions));
+  }
   // `publish` outlives the reader of its log. Unlike fmt::print, a stream does not throw then.
   if (const std::string text = find_class_notice(*reader_, options_, Caller::command);
       !text.empty())

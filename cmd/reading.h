@@ -27,6 +27,9 @@ class Reading {
   void add_long(CLI::App& app);
   void add_allow_lost(CLI::App& app);
 
+  // For a command that looks at other sensors than it selects. Call it before `open`.
+  void hold_every_sensor() { use_ = CatalogUse::whole; }
+
   // Checks the arguments but the instants.
   Result<> check();
 
@@ -71,6 +74,7 @@ class Reading {
   bool json_ = false;
   bool is_long_ = false;
   bool is_of_records_ = false;
+  CatalogUse use_ = CatalogUse::minimal;
   std::vector<const CLI::Option*> instants_;
 
   ReadOptions options_;

@@ -82,7 +82,7 @@ Result<> run(const Options& options) {
   if (options.node.has_value() == options.after.has_value()) {
     return fail(ErrorCode::usage, "give either the node to replace, or --after");
   }
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::admin));
   if (options.after) return set_wait(options, *admin);
   const NodeId leaving{*options.node};
   const CatalogPtr before = TRY(admin->catalog());

@@ -1,6 +1,7 @@
 #include "admin/sensor_listing.h"
 #include "class_moves.h"
 #include "directory/placement.h"
+#include "directory/scope.h"
 #include "operator.h"
 #include "text/cells.h"
 #include "web/read_arguments.h"
@@ -101,6 +102,7 @@ Result<Change> change_of(const Options& options, std::span<const SensorId> ids) 
 
 Result<std::vector<SensorId>> select_and_change(const Options& options, Admin& admin) {
   const SensorFilter filter{options.globs, TRY(parse_tags(options.tags))};
+  admin.wish(options.dataset, directory::wish_for(filter));
   const CatalogPtr catalog =
       TRY(options.changes_some() ? admin.current_catalog() : fetch_catalog(admin));
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
@@ -130,7 +132,8 @@ Result<> run(const Options& options) {
     return fail(ErrorCode::usage, "name the sensors to add or change");
   }
   const Role role = options.changes_some() ? Role::admin : adding ? Role::writer : Role::reader;
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(role));
+  const std::unique_ptr<Admin> admin = TRY(
+      options.move_to_class ? options.common.connect(role) : options.common.connect_lightly(role));
   const std::vector<SensorId> ids =
       TRY(adding ? add(options, *admin) : select_and_change(options, *admin));
   if (options.rename || !options.angles.empty() || options.retire || options.restore || adding ||

@@ -174,7 +174,7 @@ std::string describe(const LagRanking& ranking, bool all) {
 
 Result<> explain_lag(const Options& options) {
   const Duration span = TRY(parse_lag_span(*options.why));
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::reader, true));
   const CatalogPtr catalog = TRY(fetch_catalog(*admin));
   const LagRanking ranking = TRY(rank_holders(*admin, *catalog, options.dataset, span));
   options.common.print(to_json(ranking), describe(ranking, options.all));
@@ -183,7 +183,7 @@ Result<> explain_lag(const Options& options) {
 
 Result<> run(const Options& options, bool names_a_dataset) {
   if (options.why) return explain_lag(options);
-  const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::reader));
+  const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::reader, true));
   const Survey survey = TRY(take_survey(*admin));
   // A cluster with no dataset at all may not be ready yet.
   const bool may_be_missing = !names_a_dataset && !survey.catalog->datasets.empty();

@@ -35,7 +35,9 @@ Result<> run(Options options) {
     lines.should_stop = [&] { return interruptions->next(0ns) != 0 || interruptions->have_come(); };
     start_logging();
   }
-  return as_for_a_writer(write_lines(options.cluster, options.gateway, lines));
+  GatewayOptions gateway = options.gateway;
+  gateway.catalog = CatalogUse::selected;
+  return as_for_a_writer(write_lines(options.cluster, gateway, lines));
 }
 
 Action define(CLI::App& app) {

@@ -21,6 +21,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
 | [A directory for a continent](a-directory-for-a-continent.md) | What stopped a cluster of a thousand nodes? | Replacements that were planned singly, a limit on clients, and whole heads in the log. |
 | [Many sensors](many-sensors.md) | What grows with the number of sensors? | Copies of the catalogue, and batches that no single one supersedes. |
+| [Clients that hold a part](clients-that-hold-a-part.md) | How does a client start among 3 million sensors? | From a snapshot of only those that it selects. |
 | [Matching a filter](matching-a-filter.md) | How does a read by glob know that its catalogue is new enough? | The groups say so, and the directory stays off the path. |
 | [The names of the instant](names-of-the-instant.md) | When does a new name take effect? | After the bound of a config in which the sensor's group has heard of it. |
 | [Stray names](stray-names.md) | How do names written by mistake stop slowing pictures? | Once retired and past retention they are left out, at the nodes. |

@@ -28,6 +28,4 @@ The index of names now splits one bucket for each name, so it has no rebuild. Th
 
 Only the last was built. A retag is two entries, and the replicated log's own headers are a large part of what is left.
 
-## What is left
-
-A client still applies every edit, and decodes a whole head for each, so its start grows with the log. So does a directory node's restart. Both need snapshots. A client still holds every sensor. A writer that is deposed with entries in flight still frees its catalogue on the live thread, and replays the log again.
+Snapshots came later: see [clients that hold a part](clients-that-hold-a-part.md).

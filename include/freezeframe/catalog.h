@@ -362,30 +362,34 @@ class NameIndex {
   const Sensor* find(const SharedVector<Sensor>& sensors, const std::string& name) const;
 
   // Call it when a sensor gets a name. A name that it had before needs no removing.
-  void add(const SharedVector<Sensor>& sensors, SensorId id);
+  void add(const SharedVector<Sensor>& sensors, SensorId id) { add(sensors[raw(id)].name, id); }
+  void add(std::string_view name, SensorId id);
+
+  // Adds each sensor that has or ever had the name, and perhaps a few others.
+  void add_bearers(std::string_view name, std::vector<SensorId>& bearers) const;
 
  private:
-  static constexpr std::uint32_t no_link = UINT32_MAX;
-
-  struct Link {
-    std::uint32_t hash = 0;
-    SensorId sensor{};
-    std::uint32_t next = no_link;
-  };
-
-  std::size_t bucket_of(std::uint32_t hash) const;
-  void add_bucket();
-
-  // Linear hashing: each name splits one bucket, so the table is never rebuilt.
-  SharedVector<std::uint32_t> buckets_;  // The first link of each.
-  SharedVector<Link> links_;
+  SharedIndex index_;
 };
+
+// Which sensors a client's catalogue holds.
+enum class CatalogUse : std::uint8_t {
+  whole,
+  // Those that the client has selected or written. It holds them all while the dataset has at most
+  // 20,000 sensors and changes of labels together, and can then use any with the directory down.
+  selected,
+  minimal,  // The same, with 2,000. It is for a client whose selection does not change.
+};
+
+namespace directory {
+class Scope;
+}
 
 struct Dataset : DatasetHead {
   Life life{};
   std::optional<Instant> created;              // By the directory's clock.
   Duration least_retention = Duration::max();  // That it has ever had.
-  SharedVector<Sensor> sensors;                // By id, from zero, with no gaps.
+  SharedVector<Sensor> sensors;                // By id, from zero. It has no gaps if it `is_whole`.
   NameIndex names;
   std::map<GroupId, std::uint64_t> loads;  // The summed `Timing::load` of each group's sensors.
   std::map<SensorId, std::vector<ImportedRows>> imports;  // Oldest first, until it is finished.
@@ -403,6 +407,18 @@ struct Dataset : DatasetHead {
   std::map<GroupId, Instant> idle_until;
   // What each gateway's devices need of the default class. One of 0.6.0 or before has no name here.
   std::map<std::string, Duration> lateness_needs;
+  std::map<GroupId, std::uint64_t> in_service;  // How many sensors each has that are not retired.
+
+  // These are indexes, with gaps. By id: each sensor that is or was a device's, and the place of
+  // each sensor's last change of labels. By the place of a change: that of its sensor's one before.
+  SharedVector<SensorId> device_sensors;
+  SharedVector<std::uint32_t> last_changes;
+  SharedVector<std::uint32_t> earlier_changes;
+
+  // Set if it holds only some sensors. It then has only their changes of labels, in order for each
+  // sensor, and no firings or imports. Its `loads` and `in_service` may be old.
+  std::shared_ptr<const directory::Scope> scope;
+  bool is_whole() const { return !scope; }
 
   std::string_view class_of(GroupId group) const;
   Duration lateness_of(GroupId group) const;
@@ -422,7 +438,7 @@ struct Dataset : DatasetHead {
   // sensors, which are sorted; or any sensor, if none is given.
   bool knows_labels(std::uint64_t version, std::span<const SensorId> among = {}) const;
 
-  // Null if there is none.
+  // Null if there is none, or it is not held.
   const Sensor* find(SensorId id) const;
   const Sensor* find(const std::string& sensor_name) const;
 

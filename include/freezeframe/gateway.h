@@ -111,6 +111,11 @@ struct GatewayOptions {
   // longer expect every record. Set it for millions of records a second. See
   // journal/one-copy-and-runs-of-verdicts.md for the gain.
   std::function<void(const SavedRuns&)> on_saved;
+
+  // Whether `catalog` has every sensor, or only those that the gateway has been given or asked
+  // for. Among 3 million, the latter starts in milliseconds and not seconds. Whole, since a program
+  // may look any sensor up. See journal/clients-that-hold-a-part.md.
+  CatalogUse catalog = CatalogUse::whole;
 };
 
 struct GatewayStatus {
@@ -182,7 +187,8 @@ class Gateway {
   CatalogPtr catalog() const;
 
   // Asks the directory, and gives the latest fetched if that does not answer within a second.
-  Result<CatalogPtr> fetch_catalog();
+  // Unless it is whole, it gains the sensors that have these names, or else the call fails.
+  Result<CatalogPtr> fetch_catalog(std::vector<std::string> names = {});
 
   // A key that no record has had. Never waits.
   Key next_key(SensorId sensor);

@@ -245,9 +245,12 @@ class EventStream {
 class Reader {
  public:
   // Fetches the catalogue. `threads` is chosen from the number of groups unless given.
+  // Unless its `use` is whole, a read first fetches the sensors that it selects, if they are new to
+  // this reader, and fails as `unavailable` if the directory is down.
   static Result<std::unique_ptr<Reader>> connect(const std::string& cluster_file,
                                                  const std::string& dataset = "live",
-                                                 unsigned threads = 0);
+                                                 unsigned threads = 0,
+                                                 CatalogUse use = CatalogUse::whole);
 
   // Reads still in flight fail with `unavailable`.
   ~Reader();
@@ -345,6 +348,10 @@ class Reader {
   // For the rejected records of a span that ends at `to`, which need not be stable: with the names
   // of that instant, or the present ones if the span has no end.
   Result<CatalogView> catalog_of_rejected(Instant to, const ReadOptions& options = {});
+
+  // Makes `dataset` hold all that a read with these options and conditions may select, at any
+  // instant. It asks the directory only if that is not so already.
+  Result<> fetch_sensors(const ReadOptions& options, std::span<const std::string> conditions = {});
 
   // The dataset's catalogue as last fetched. Never blocks.
   std::shared_ptr<const Dataset> dataset() const;

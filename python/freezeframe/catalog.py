@@ -21,9 +21,12 @@ def as_array(buffer: _native.Buffer, dtype: Any) -> Array:
 
 
 class Catalog:
+    """Its arrays have a place for each sensor that it holds. If that is all, a place is an id."""
+
     def __init__(self, dataset: _native.Dataset) -> None:
-        names, rates, schema_indexes, schemas = dataset.describe()
+        names, rates, schema_indexes, schemas, ids = dataset.describe()
         self.dataset = dataset
+        self._ids = as_array(ids, np.uint32)
         self.names = np.array(names, object)
         self.names.flags.writeable = False
         self.rates = as_array(rates, np.float64)
@@ -34,13 +37,23 @@ class Catalog:
     def select(self, globs: list[str], tags: dict[str, str], *classes: str) -> Array:
         return as_array(self.dataset.select(globs, tags, list(classes)), np.uint32)
 
+    def places_of(self, sensors: Array) -> Array:
+        if len(self._ids) == 0:
+            return sensors
+        return np.searchsorted(self._ids, sensors).astype(sensors.dtype)
+
+    def names_of(self, sensors: Array) -> Labels:
+        return Labels(self.places_of(sensors), self.names)
+
     def schemas_among(self, sensors: Array) -> list[int]:
         if len(self.schemas) == 1 and len(sensors) > 0:
             return [0]
-        return [int(index) for index in np.flatnonzero(np.bincount(self.schema_of[sensors]))]
+        counts = np.bincount(self.schema_of[self.places_of(sensors)])
+        return [int(index) for index in np.flatnonzero(counts)]
 
     def states(self, sensors: Array, stamps: Array, at: int) -> Column:
-        rates = self.rates if len(sensors) == len(self.rates) else self.rates.take(sensors)
+        rates = (self.rates if len(sensors) == len(self.rates)
+                 else self.rates.take(self.places_of(sensors)))
         stale = (at - stamps) * rates > _STALE_AFTER_PERIODS * 1e9
         if len(stale) > 0 and not stale.any():
             return np.broadcast_to(_STATES[:1], len(stale))
@@ -54,8 +67,7 @@ class Catalog:
         dtype = self.schemas[schema]
         rows: Array = np.ndarray(len(sensors), dtype, as_array(records["values"], np.uint8))
         return {
-            "sensor": (self.names if len(sensors) == len(self.names)
-                       else Labels(sensors, self.names)),
+            "sensor": self.names if len(sensors) == len(self.names) else self.names_of(sensors),
             "stamp": as_array(records["stamp"], "M8[ns]"),
             "time": as_array(records["time"], "M8[ns]"),
             "state": self.states(sensors, as_array(records["stamp"], np.int64), at),

@@ -143,7 +143,7 @@ class Picture(Table, Answer):
         views = records.views()
         sensors = as_array(views["sensor"], np.uint32)
         catalog = source.adopt(source.reader.dataset_of(at, sensors, options))
-        if len(sensors) > 0 and sensors[-1] >= len(catalog.names):
+        if len(sensors) > 0 and catalog.places_of(sensors[-1:])[0] >= len(catalog.names):
             raise Unavailable(f"the directory could not give the name of sensor {sensors[-1]}")
         if not long and len(schemas := catalog.schemas_among(sensors)) == 1:
             super().__init__(*catalog.views_of_alike(views, schemas[0], at))
@@ -369,11 +369,12 @@ def read_summary(
     first_of_schema = np.cumsum([0] + [len(channels) for channels in names])
     codes = rows["channel"]
     if len(names) > 1:
-        codes = codes + first_of_schema.astype("u4")[catalog.schema_of].take(rows["sensor"])
+        places = catalog.places_of(rows["sensor"])
+        codes = codes + first_of_schema.astype("u4")[catalog.schema_of].take(places)
     channels = Labels(codes, np.array([name for channels in names for name in channels], object))
     units = np.array([unit for each in catalog.units for unit in each.values()], object)
     return Summary({
-        "sensor": Labels(rows["sensor"], catalog.names),
+        "sensor": catalog.names_of(rows["sensor"]),
         **{name: rows[name] for name in ("from", "to")},
         "channel": channels,
         **{name: rows[name] for name in ("count", "min", "mean", "max")},
@@ -392,7 +393,7 @@ def read_gaps(
         warn_of(_native.notices_beside_gaps(source.reader, *span, options))
     rows = as_array(packed, _GAP_ROW)
     return Table({
-        "sensor": Labels(rows["sensor"], source.adopt(dataset).names),
+        "sensor": source.adopt(dataset).names_of(rows["sensor"]),
         **{name: rows[name] for name in columns},
     })
 

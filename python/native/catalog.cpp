@@ -26,6 +26,7 @@ ChannelType type_named(const std::string& name) {
 auto describe(const Dataset& dataset) {
   std::vector<std::string_view> names;
   std::vector<double> rates;
+  std::vector<std::uint32_t> ids;  // Unless it holds them all.
   std::vector<std::uint32_t> indexes;
   using Channels = std::pair<std::vector<ChannelTuple>, std::vector<std::string>>;
   std::vector<Channels> schemas;
@@ -43,8 +44,10 @@ auto describe(const Dataset& dataset) {
     names.emplace_back(sensor.name);
     rates.push_back(sensor.timing.rate);
     indexes.push_back(index);
+    if (!dataset.is_whole()) ids.push_back(raw(sensor.id));
   }
-  return std::tuple(names, Buffer::of(std::move(rates)), Buffer::of(std::move(indexes)), schemas);
+  return std::tuple(names, Buffer::of(std::move(rates)), Buffer::of(std::move(indexes)), schemas,
+                    Buffer::of(std::move(ids)));
 }
 
 }  // namespace

@@ -318,7 +318,8 @@ void bind_reader(py::module_& module) {
 
   py::class_<Reader>(module, "Reader")
       .def(py::init([](const std::string& cluster, const std::string& dataset) {
-        return without_gil([&] { return Reader::connect(cluster, dataset); });
+        return without_gil(
+            [&] { return Reader::connect(cluster, dataset, 0, CatalogUse::selected); });
       }))
       .def("at",
            [](Reader& reader, std::int64_t at, const ReadOptions& options) {
@@ -338,6 +339,7 @@ void bind_reader(py::module_& module) {
       .def("with_revision", with_revision)
       .def("with_read_classes",
            [](Reader& reader, const ReadOptions& given) {
+             without_gil([&] { return reader.fetch_sensors(given); });
              const ReadOptions options = reader.with_read_classes(given);
              return std::pair(options, find_class_notice(reader, options, Caller::library));
            })

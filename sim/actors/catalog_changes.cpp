@@ -26,6 +26,11 @@ class CatalogChanges::Client final : public Machine {
   Client(CatalogChanges& changes, Process& process)
       : changes_(changes),
         client_(process, ids_of(changes.cluster_.nodes()), changes.random_.next()) {
+    if (changes.random_.one_in(2)) {
+      const auto wishes = std::make_shared<directory::Wishes>(0, false);
+      wishes->add("live", {.all = true});
+      client_.go_by(wishes);
+    }
     client_.refresh(process.now());
   }
 
@@ -180,7 +185,8 @@ std::string CatalogChanges::unsettled() const {
 
 std::function<std::string()> CatalogChanges::expect_progress() {
   growing_ = false;
-  return [this, before = confirmed_.size()] {
+  return [this, before = confirmed_.size(), compared = watchers_.comparisons()] {
+    if (watchers_.comparisons() < compared + 2) return std::string("the watchers to agree");
     return confirmed_.size() < before + 2 ? "changes to the catalogue" : unsettled();
   };
 }

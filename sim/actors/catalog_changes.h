@@ -2,6 +2,7 @@
 // directory makes groups and replaces dead replicas by itself. Each change must be kept, once.
 #pragma once
 
+#include "actors/catalog_watchers.h"
 #include "actors/workload.h"
 #include "cluster.h"
 
@@ -34,6 +35,7 @@ class CatalogChanges final : public Workload {
   std::uint64_t requests_ = 0;
   bool growing_ = true;  // Until the faults end.
   Catalog latest_;
+  CatalogWatchers watchers_{cluster_};
 };
 
 }  // namespace freezeframe::sim

@@ -98,12 +98,54 @@ void Admin::set_notices(std::function<void(const std::string&)> notice) {
 const ClusterFile& Admin::cluster() const { return link_->cluster(); }
 CatalogPtr Admin::cached() const { return link_->cached(); }
 Error Admin::explain(Error error) const { return link_->explain(std::move(error)); }
-void Admin::keep_entries() { link_->keep_entries(); }
-std::vector<SharedBytes> Admin::entries() { return directory::unpacked(link_->entries()); }
-std::vector<SharedBytes> Admin::stored_entries() { return link_->entries(); }
+void Admin::keep_entries() { link_->keep(directory::Follower::Keeps::every_entry); }
+std::vector<SharedBytes> Admin::entries() { return directory::unpacked(link_->kept().entries); }
+void Admin::keep_copy() { link_->keep(directory::Follower::Keeps::a_copy); }
+directory::KeptLog Admin::copy() { return link_->kept(); }
 bool Admin::stale() const { return link_->stale(); }
 
-bool Admin::recall(std::span<const SharedBytes> log, Duration wait) {
+void Admin::hold_only(std::shared_ptr<directory::Wishes> wishes) {
+  wishes_ = std::move(wishes);
+  link_->go_by(wishes_);
+}
+
+void Admin::wish(const std::string& dataset, const directory::Wish& wish) {
+  if (wishes_) wishes_->add(dataset, wish);
+}
+
+Result<CatalogPtr> Admin::catalog_with(const std::string& dataset, const directory::Wish& wish,
+                                       Duration wait) {
+  this->wish(dataset, wish);
+  CatalogPtr held = cached();
+  const auto lacks_some = [&] {
+    const Dataset* found = held->find(dataset);
+    return found != nullptr && !lacking(*found, wish).empty();
+  };
+  if (held->version == 0 || lacks_some()) held = TRY(catalog(wait));
+  return lacks_some() ? directory::not_fetched() : Result<CatalogPtr>(held);
+}
+
+// A name that it finds is that sensor's. Any other may be that of a sensor which it does not hold.
+Result<> Admin::fetch_names(const std::string& dataset, const std::vector<SensorSpec>& sensors,
+                            const Dataset* chosen_by) {
+  if (!wishes_) return {};
+  const auto names_not_in = [&](const Dataset* known) {
+    directory::Wish names;
+    for (const SensorSpec& spec : sensors) {
+      if (known == nullptr || known->find(spec.name) == nullptr) names.names.push_back(spec.name);
+    }
+    return names;
+  };
+  wish(dataset, names_not_in(nullptr));
+  if (chosen_by != nullptr && !lacking(*chosen_by, names_not_in(chosen_by)).empty())
+    return directory::not_fetched();
+  const CatalogPtr held = cached();
+  if (const Dataset* known = held->find(dataset))
+    TRY(catalog_with(dataset, names_not_in(known), patience_));
+  return {};
+}
+
+bool Admin::recall(const directory::KeptLog& log, Duration wait) {
   const Result<> refreshed = link_->refresh(wait, true);
   const bool recalled =
       !refreshed && refreshed.error().code == ErrorCode::unavailable && link_->recall(log);
@@ -183,6 +225,7 @@ Result<std::vector<SensorId>> Admin::register_sensors(const std::string& dataset
                                                       double dataset_rate,
                                                       const Dataset* chosen_by) {
   const std::scoped_lock lock(registering_);
+  TRY(fetch_names(dataset, sensors, chosen_by));
   if (cached()->find(dataset) == nullptr) TRY(catalog());
   if (cached()->find(dataset) == nullptr && stale()) TRY(catalog(patience_));
   CatalogPtr before = cached();

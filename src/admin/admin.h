@@ -15,6 +15,11 @@
 namespace freezeframe {
 
 class DirectoryLink;
+namespace directory {
+struct KeptLog;
+struct Wish;
+class Wishes;
+}  // namespace directory
 
 // Thread-safe. Round trips take turns, but `cached` never waits. A call that cannot reach the
 // directory within `patience` fails with `unavailable`, and says if its change may still take
@@ -57,13 +62,27 @@ class Admin {
   // Whether the last `catalog` had to do without the writer.
   bool stale() const;
 
+  // Of a large dataset it then holds only the sensors that are wished for (directory/scope.h), and
+  // those that it registers. Call it before anything is fetched.
+  void hold_only(std::shared_ptr<directory::Wishes> wishes);
+
+  // The next fetch brings these sensors. It never waits.
+  void wish(const std::string& dataset, const directory::Wish& wish);
+
+  // The same, and fetches now unless `cached` has them. Fails with `unavailable` if it lacks some.
+  Result<CatalogPtr> catalog_with(const std::string& dataset, const directory::Wish& wish,
+                                  Duration wait = 1s);
+
   // The directory's whole log, if the first was called before anything was fetched.
   void keep_entries();
   std::vector<SharedBytes> entries();
-  std::vector<SharedBytes> stored_entries();  // Many are packed, and so far smaller.
+
+  // Likewise for a log that comes to its catalogue, and is never much larger than that.
+  void keep_copy();
+  directory::KeptLog copy();
 
   // If the directory has not given all within `wait`, this goes by such a log for the rest.
-  bool recall(std::span<const SharedBytes> log, Duration wait);
+  bool recall(const directory::KeptLog& log, Duration wait);
 
   // ---- Changes. Each returns once the groups concerned show it ----
 
@@ -169,6 +188,8 @@ class Admin {
  private:
   explicit Admin(std::unique_ptr<DirectoryLink> link);
 
+  Result<> fetch_names(const std::string& dataset, const std::vector<SensorSpec>& sensors,
+                       const Dataset* chosen_by);
   Result<> change_for_certain(Change change);
   Result<> ask_change(Change change);
   Error explain_silence(Error error);
@@ -192,6 +213,7 @@ class Admin {
   void await_replicas();
 
   std::unique_ptr<DirectoryLink> link_;
+  std::shared_ptr<directory::Wishes> wishes_;  // Null if it holds everything.
   std::atomic<Duration> patience_ = default_patience;
   std::function<void(const std::string&)> notice_ = [](const std::string&) {};
   std::mutex registering_;

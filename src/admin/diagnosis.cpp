@@ -566,8 +566,7 @@ std::optional<Behind> behind_of(const Dataset& dataset, const std::vector<GroupD
 }
 
 void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& diagnosis) {
-  std::map<GroupId, std::size_t> sensors;
-  for (const Sensor& sensor : dataset.sensors) sensors[sensor.group] += sensor.retired ? 0 : 1;
+  std::map<GroupId, std::uint64_t> sensors = dataset.in_service;
   for (const GroupId id : dataset.groups) {
     diagnosis.groups.push_back(diagnose_group(survey, *survey.catalog->find(id)));
     diagnosis.groups.back().sensors = sensors[id];

@@ -107,17 +107,22 @@ std::optional<GroupId> DirectoryLink::group_of(const std::string& dataset,
   return known == nullptr ? std::nullopt : std::optional(known->group);
 }
 
-void DirectoryLink::keep_entries() {
+void DirectoryLink::go_by(std::shared_ptr<const directory::Wishes> wishes) {
   const std::scoped_lock lock(turn_);
-  client_.keep_entries();
+  client_.go_by(std::move(wishes));
 }
 
-std::vector<SharedBytes> DirectoryLink::entries() {
+void DirectoryLink::keep(directory::Follower::Keeps keeps) {
   const std::scoped_lock lock(turn_);
-  return client_.entries();
+  client_.keep(keeps);
 }
 
-bool DirectoryLink::recall(std::span<const SharedBytes> log) {
+directory::KeptLog DirectoryLink::kept() {
+  const std::scoped_lock lock(turn_);
+  return client_.kept();
+}
+
+bool DirectoryLink::recall(const directory::KeptLog& log) {
   const std::scoped_lock lock(turn_);
   return client_.recall(log);
 }

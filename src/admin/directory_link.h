@@ -46,9 +46,10 @@ class DirectoryLink final : private Machine {
   void allow_for_distance() { allows_for_distance_ = true; }
 
   // As in a DirectoryClient.
-  void keep_entries();
-  std::vector<SharedBytes> entries();
-  bool recall(std::span<const SharedBytes> log);
+  void go_by(std::shared_ptr<const directory::Wishes> wishes);
+  void keep(directory::Follower::Keeps keeps);
+  directory::KeptLog kept();
+  bool recall(const directory::KeptLog& log);
 
   // Lets `cached` see what has been fetched, unless a first fetch has stopped part-way.
   CatalogPtr publish();

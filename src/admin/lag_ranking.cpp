@@ -4,6 +4,7 @@
 
 #include "admin/timing.h"
 #include "base/fail.h"
+#include "directory/scope.h"
 #include "gateway/seal_holds.h"
 #include "text/time_text.h"
 
@@ -132,7 +133,18 @@ Result<LagRanking> rank_holders(Admin& admin, const Catalog& catalog, const std:
   ClusterStatus statuses =
       admin.ask_replicas(asked, AskStatus{.lag_over = span}, timing::answer_wait);
   for (const auto& [id, nodes] : asked) statuses.try_emplace(id);
-  return rank_holders(dataset, statuses, span);
+  directory::Wish named;
+  for (const auto& [group, status] : statuses) {
+    const LagReport* report = best_view(status);
+    if (report == nullptr) continue;
+    for (const auto& [holder, held] : report->shares) {
+      if (holder.seal.sensor != no_sensor) named.ids.push_back(holder.seal.sensor);
+    }
+  }
+  const CatalogPtr wider = admin.catalog_with(name, named, timing::answer_wait).value_or(nullptr);
+  const Dataset* later = wider && !dataset.is_whole() ? wider->find(name) : nullptr;
+  return rank_holders(later != nullptr && later->groups == dataset.groups ? *later : dataset,
+                      statuses, span);
 }
 
 Duration lag_within(const LagHistogram& lags, double share) {

@@ -4,6 +4,7 @@
 #include "base/fail.h"
 #include "directory/placement.h"
 #include "directory/reconciler.h"
+#include "directory/scope.h"
 #include "directory/topology.h"
 #include "runtime/clock.h"
 #include "runtime/cluster/local_cluster.h"
@@ -47,6 +48,36 @@ void ask_again_where_one_was_silent(Admin& admin, Survey& survey) {
   }
   for (auto& [id, status] : admin.ask_replicas(again, AskStatus{}, timing::answer_wait)) {
     survey.status[id] = std::move(status);
+  }
+}
+
+// For an Admin that holds only some. If the directory is down, the others go unnamed.
+void fetch_sensors_told_of(Admin& admin, Survey& survey) {
+  std::map<std::string, directory::Wish> wishes;
+  for (const GatewayReport& report : survey.reports) {
+    std::vector<SensorId>& ids = wishes[report.dataset].ids;
+    for (const auto& each : report.rejections) ids.push_back(each.sensor);
+    for (const auto& each : report.laggards) ids.push_back(each.sensor);
+    for (const auto& each : report.clocks) ids.push_back(each.sensor);
+  }
+  for (const auto& [id, group] : survey.catalog->groups) {
+    const ReplicaStatus* best = best_informed(survey.status[id]);
+    if (best == nullptr) continue;
+    for (const Absence& absence : best->config->absences) {
+      if (!absence.until_record && absence.to == end_of_time)
+        std::ranges::copy(absence.sensors, std::back_inserter(wishes[group.dataset].ids));
+    }
+  }
+  for (const auto& [name, wish] : wishes) {
+    const Dataset* known = survey.catalog->find(name);
+    if (known == nullptr || lacking(*known, wish).empty()) continue;
+    const Result<CatalogPtr> wider = admin.catalog_with(name, wish, timing::answer_wait);
+    const Dataset* later = wider ? (*wider)->find(name) : nullptr;
+    if (later == nullptr || later->life != known->life) continue;
+    // The rest must stay as it was when the replicas were asked.
+    const auto catalog = std::make_shared<Catalog>(*survey.catalog);
+    catalog->datasets.at(name).sensors = later->sensors;
+    survey.catalog = catalog;
   }
 }
 
@@ -128,6 +159,7 @@ Result<Survey> take_survey(Admin& admin) {
   }
   ask_again_where_one_was_silent(admin, survey);
   survey.taken_at = wall_now();
+  fetch_sensors_told_of(admin, survey);
   return survey;
 }
 

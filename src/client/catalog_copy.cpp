@@ -7,7 +7,7 @@
 #include "base/codec.h"
 #include "client/gateway_spool.h"
 #include "client/timing.h"
-#include "directory/packing.h"
+#include "directory/follower.h"
 #include "formats/characters.h"
 #include "runtime/descriptor.h"
 #include "runtime/files/whole_file.h"
@@ -19,63 +19,107 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view extension = ".catalogue";
 
+using directory::KeptLog;
+
 struct Part {
   std::uint64_t checksum = 0;
   std::vector<SharedBytes> entries;
   std::uint64_t first = 0;  // Release 0.8.0 writes one part, without this.
+  // These two stand for the entries before `first`, in the first part of a file.
+  std::vector<SharedBytes> snapshot;
+  directory::LogTrace trace;
 };
 
-std::uint64_t checksum_of(const std::vector<SharedBytes>& entries, std::uint64_t first = 0) {
-  std::uint64_t sum = entries.size() + (first << 32);
-  for (const SharedBytes& entry : entries) sum = checksum(entry.span(), sum);
-  return sum;
+std::uint64_t checksum_of(const Part& part) {
+  std::uint64_t sum = part.entries.size() + (part.first << 32);
+  for (const SharedBytes& entry : part.entries) sum = checksum(entry.span(), sum);
+  for (const SharedBytes& piece : part.snapshot) sum = checksum(piece.span(), sum);
+  return part.snapshot.empty() ? sum : checksum(serialize(part.trace), sum);
 }
 
-// Adds the entries of each sound part, where they follow on from `first`. Returns the bytes used.
-std::size_t take_parts(ByteSpan bytes, std::uint64_t first, std::vector<SharedBytes>& entries) {
-  codec::Reader reader(bytes);
-  std::size_t used = 0;
-  while (!reader.at_end()) {
-    Part part = reader.next<Part>();
-    if (!reader.ok() || part.first != first + entries.size() ||
-        part.checksum != checksum_of(part.entries, part.first))
-      break;
-    std::ranges::move(part.entries, std::back_inserter(entries));
-    used = bytes.size() - reader.left();
+Bytes encode(const KeptLog& log, std::uint64_t first, const directory::StatePtr& base) {
+  const auto skipped = static_cast<std::ptrdiff_t>(first - log.first());
+  Part part{.entries{log.entries.begin() + skipped, log.entries.end()}, .first = first};
+  if (base) {
+    part.snapshot = directory::snapshot_of(base);
+    part.trace = base->trace;
   }
-  return used;
+  part.checksum = checksum_of(part);
+  return serialize(part);
 }
 
-bool are_of_one_log(std::span<const SharedBytes> one, std::span<const SharedBytes> other) {
-  const auto [left, right] = std::ranges::mismatch(one, other, {}, directory::checksum_of_entry,
-                                                   directory::checksum_of_entry);
-  return left == one.end() || right == other.end();
-}
+// Some parts of a file, of which the earlier ones come to the first `skipped` entries.
+struct Parts {
+  Parts(ByteSpan bytes, std::uint64_t skipped) : first(skipped) {
+    for (codec::Reader reader(bytes); !reader.at_end(); used = bytes.size() - reader.left()) {
+      Part part = reader.next<Part>();
+      if (!reader.ok() || part.checksum != checksum_of(part)) break;
+      if (end() == 0 && !part.snapshot.empty()) {
+        first = part.first;
+        snapshot = std::move(part.snapshot);
+        trace = part.trace;
+      }
+      if (part.first != end()) break;
+      std::ranges::move(part.entries, std::back_inserter(entries));
+    }
+  }
 
-// A packed entry cannot follow on from the plain forms of those before it.
-bool are_stored_alike(std::span<const SharedBytes> one, std::span<const SharedBytes> other) {
-  const std::size_t common = std::min(one.size(), other.size());
-  return std::ranges::equal(one.first(common), other.first(common), std::ranges::equal,
-                            &SharedBytes::span, &SharedBytes::span);
+  // For the parts of a whole file. The snapshot need not be loaded for this.
+  bool contradict(const KeptLog& log) const {
+    const directory::CatalogState outline{.catalog{.version = first}, .trace = trace};
+    return log.contradicts({std::make_shared<directory::CatalogState>(outline), entries});
+  }
+
+  std::uint64_t end() const { return first + entries.size(); }
+
+  // A packed entry cannot follow on from the plain forms of those before it.
+  bool are_stored_as(const KeptLog& log) const {
+    for (std::uint64_t place = std::max(first, log.first()); place < std::min(end(), log.end());
+         ++place) {
+      if (!std::ranges::equal(entries[place - first].span(),
+                              log.entries[place - log.first()].span()))
+        return false;
+    }
+    return true;
+  }
+
+  std::vector<SharedBytes> snapshot;
+  directory::LogTrace trace;
+  std::uint64_t first;
+  std::vector<SharedBytes> entries;
+  std::size_t used = 0;  // Of the bytes.
+};
+
+// A snapshot has no dataset that was dropped, and no sensor that the directory has lost.
+bool may_have_more(const KeptLog& former, const Catalog& catalog, const std::string& dataset) {
+  directory::Follower earlier;
+  earlier.recall(former);
+  const Dataset* was = earlier.catalog().find(dataset);
+  const Dataset* is = catalog.find(dataset);
+  return was != nullptr &&
+         (is == nullptr || is->life != was->life || is->sensors.size() < was->sensors.size() ||
+          is->lost_labels.size() != was->lost_labels.size());
 }
 
 }  // namespace
 
-Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries, std::uint64_t first) {
-  Part part{.entries{entries.begin() + static_cast<std::ptrdiff_t>(first), entries.end()},
-            .first = first};
-  part.checksum = checksum_of(part.entries, first);
-  return serialize(part);
+Bytes encode_catalog_copy(const KeptLog& log) { return encode(log, log.first(), log.base); }
+
+Bytes encode_further_part(const KeptLog& log, std::uint64_t first) {
+  return encode(log, first, nullptr);
 }
 
-std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes) {
-  std::vector<SharedBytes> entries;
-  take_parts(bytes, 0, entries);
-  if (entries.empty()) return std::nullopt;  // Zeros read as a sound part with no entries.
-  return entries;
+std::optional<KeptLog> decode_catalog_copy(ByteSpan bytes) {
+  Parts parts(bytes, 0);
+  if (parts.end() == 0) return std::nullopt;  // Zeros read as a sound part with no entries.
+  if (parts.snapshot.empty()) return KeptLog{nullptr, std::move(parts.entries)};
+  Result<directory::CatalogState> base = directory::load_snapshot(parts.snapshot);
+  if (!base || base->catalog.version != parts.first) return std::nullopt;
+  return KeptLog{std::make_shared<directory::CatalogState>(std::move(*base)),
+                 std::move(parts.entries)};
 }
 
-std::optional<std::vector<SharedBytes>> read_catalog_copy(const fs::path& path) {
+std::optional<KeptLog> read_catalog_copy(const fs::path& path) {
   const Result<std::string> bytes = read_whole_file(path, SIZE_MAX);
   return bytes ? decode_catalog_copy(formats::as_bytes(*bytes)) : std::nullopt;
 }
@@ -98,11 +142,13 @@ bool has_catalog_copy(const GatewayOptions& options, std::string_view cluster) {
 
 // Past the grace it would save no stream, and its names might have changed.
 CatalogCopy::CatalogCopy(const GatewayOptions& options, Admin& admin)
-    : admin_(admin), fresh_for_(options.grace.value_or(0s) + timing::copy_fresh_for) {
+    : admin_(admin),
+      dataset_(options.dataset),
+      fresh_for_(options.grace.value_or(0s) + timing::copy_fresh_for) {
   if (options.spool.empty() || options.slot.empty()) return;
   stem_ = spool_stem(options, admin.cluster().id);
   path_ = stem_ + std::string(extension);
-  admin.keep_entries();
+  admin.keep_copy();
 }
 
 bool CatalogCopy::recall(bool directory_is_silent) {
@@ -111,29 +157,34 @@ bool CatalogCopy::recall(bool directory_is_silent) {
   if (error) return false;
   const bool is_fresh = std::chrono::abs(fs::file_time_type::clock::now() - kept_at) <= fresh_for_;
   if (!is_fresh && !directory_is_silent) return false;
-  const auto entries = read_catalog_copy(path_);
-  return entries && admin_.recall(*entries, directory_is_silent ? 0s : timing::copy_used_after);
+  const auto log = read_catalog_copy(path_);
+  return log && admin_.recall(*log, directory_is_silent ? 0s : timing::copy_used_after);
 }
 
 // Both of a pair may share it. One that cannot be brought up to date is left to grow old.
 void CatalogCopy::keep() {
   if (path_.empty()) return;
-  const std::uint64_t version = admin_.cached()->version;
-  if (version == version_) {
+  const CatalogPtr catalog = admin_.cached();
+  if (std::exchange(kept_, catalog) == catalog && catalog->version == version_) {
     std::error_code error;
     fs::last_write_time(path_, fs::file_time_type::clock::now(), error);
     if (!error) return;
   }
-  const std::vector<SharedBytes> entries = admin_.stored_entries();
-  if (append(entries)) return;
-  if (const auto former = read_catalog_copy(path_); former && !are_of_one_log(*former, entries))
+  const KeptLog log = admin_.copy();
+  if (log.base == base_ && append(log)) return;
+  const std::string bytes = read_whole_file(path_, SIZE_MAX).value_or("");
+  const bool is_first_snapshot = log.base && !base_;
+  const auto former =
+      is_first_snapshot ? decode_catalog_copy(formats::as_bytes(bytes)) : std::nullopt;
+  if (Parts(formats::as_bytes(bytes), 0).contradict(log) ||
+      (former && may_have_more(*former, *catalog, dataset_)))
     set_aside();
   inode_ = size_ = version_ = 0;  // The next call reads it back, since its partner may replace it.
-  std::ignore = replace_whole_file(path_, formats::as_text(encode_catalog_copy(entries)),
-                                   Secrecy::owner_only);
+  if (replace_whole_file(path_, formats::as_text(encode_catalog_copy(log)), Secrecy::owner_only))
+    base_ = log.base;
 }
 
-bool CatalogCopy::append(const std::vector<SharedBytes>& entries) {
+bool CatalogCopy::append(const KeptLog& log) {
   const Descriptor file(::open(path_.c_str(), O_RDWR | O_APPEND | O_CLOEXEC));
   struct stat facts {};
   if (!file) return false;
@@ -143,31 +194,34 @@ bool CatalogCopy::append(const std::vector<SharedBytes>& entries) {
   const auto size = static_cast<std::uint64_t>(facts.st_size);
   if (std::exchange(inode_, facts.st_ino) != facts.st_ino || size < size_) size_ = version_ = 0;
   Bytes added(size - size_);
-  std::vector<SharedBytes> theirs;
   if (::pread(file.get(), added.data(), added.size(), static_cast<off_t>(size_)) !=
-          std::ssize(added) ||
-      take_parts(added, version_, theirs) != added.size() ||
-      !are_stored_alike(theirs, std::span(entries).subspan(version_)))
+      std::ssize(added))
+    return false;
+  const Parts theirs(added, version_);
+  if (theirs.used != added.size() || theirs.end() < log.first() || !theirs.are_stored_as(log) ||
+      (version_ == 0 && theirs.contradict(log)))
     return false;
   // Its partner is ahead. But at a start, the directory may have lost the rest.
-  if (version_ + theirs.size() > entries.size()) return is_known;
+  if (theirs.end() > log.end()) return is_known;
   size_ = size;
-  version_ += theirs.size();
-  if (version_ == entries.size()) return ::futimens(file.get(), nullptr) == 0;
-  const Bytes part = encode_catalog_copy(entries, version_);
+  version_ = theirs.end();
+  if (version_ == log.end()) return ::futimens(file.get(), nullptr) == 0;
+  const Bytes part = encode_further_part(log, version_);
   if (::write(file.get(), part.data(), part.size()) != std::ssize(part) ||
       ::fdatasync(file.get()) != 0)
     return false;
   size_ += part.size();
-  version_ = entries.size();
+  version_ = log.end();
   return true;
 }
 
 void CatalogCopy::set_aside() {
-  const auto entries = read_catalog_copy(path_);
-  if (!entries) return;
+  const auto log = read_catalog_copy(path_);
+  if (!log) return;
+  const std::uint64_t mark = checksum_of({.entries = log->entries, .first = log->first()}) ^
+                             (log->base ? log->base->trace.last_checksum : 0);
   std::error_code error;
-  fs::rename(path_, fmt::format("{}.{:016x}{}", stem_, checksum_of(*entries), extension), error);
+  fs::rename(path_, fmt::format("{}.{:016x}{}", stem_, mark, extension), error);
 }
 
 }  // namespace freezeframe::gateway

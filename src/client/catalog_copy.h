@@ -5,17 +5,20 @@
 #include <filesystem>
 
 #include "admin/admin.h"
+#include "directory/catalog_state.h"
 #include "freezeframe/gateway.h"
 
 namespace freezeframe::gateway {
 
-// A copy is a series of parts, each with the directory's entries from the `first` on. A part that
-// is damaged or cut short ends it. Nothing is decoded if that is the first.
-Bytes encode_catalog_copy(const std::vector<SharedBytes>& entries, std::uint64_t first = 0);
-std::optional<std::vector<SharedBytes>> decode_catalog_copy(ByteSpan bytes);
+// A copy is a series of parts, each with the directory's entries from some one on. The first may
+// have a snapshot in place of the earlier ones. A part that is damaged or cut short ends it, and
+// nothing is decoded if that is the first.
+Bytes encode_catalog_copy(const directory::KeptLog& log);
+Bytes encode_further_part(const directory::KeptLog& log, std::uint64_t first);
+std::optional<directory::KeptLog> decode_catalog_copy(ByteSpan bytes);
 
 // Nothing if the file is missing or damaged.
-std::optional<std::vector<SharedBytes>> read_catalog_copy(const std::filesystem::path& path);
+std::optional<directory::KeptLog> read_catalog_copy(const std::filesystem::path& path);
 
 // All the copies in a spool, with those that have been set aside.
 std::vector<std::filesystem::path> catalog_copies_in(const std::filesystem::path& spool);
@@ -42,12 +45,15 @@ class CatalogCopy {
 
  private:
   // False if the file must be written afresh.
-  bool append(const std::vector<SharedBytes>& entries);
+  bool append(const directory::KeptLog& log);
 
   Admin& admin_;
+  std::string dataset_;
   std::string stem_;
   std::filesystem::path path_;
   Duration fresh_for_;
+  CatalogPtr kept_;            // The catalogue that it last kept.
+  directory::StatePtr base_;   // That it last wrote. Its partner may have put another in its place.
   std::uint64_t version_ = 0;  // The file has so many of its entries,
   std::uint64_t size_ = 0;     // in its first so many bytes.
   std::uint64_t inode_ = 0;

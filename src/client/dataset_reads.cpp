@@ -12,6 +12,29 @@
 
 namespace freezeframe::reads {
 
+DatasetReads::DatasetReads(std::unique_ptr<Admin> admin, std::string name, CatalogUse use)
+    : admin_(std::move(admin)), name_(std::move(name)), holds_all_(use == CatalogUse::whole) {
+  admin_->hold_only(std::make_shared<directory::Wishes>(use));
+  admin_->wish(name_, {.all = holds_all_});
+  if (!holds_all_) matcher_.chooser().on_wish = std::bind_front(&Admin::wish, admin_.get(), name_);
+}
+
+bool DatasetReads::holds(const Wanted& wanted) {
+  if (holds_all_) return true;
+  const directory::Wish wish = wish_for(wanted);
+  admin_->wish(name_, wish);
+  return lacking(*dataset(), wish).empty();
+}
+
+Result<> DatasetReads::fetch_sensors(const Wanted& wanted) {
+  for (unsigned fetches = 0; !holds(wanted); ++fetches) {
+    if (fetches == fetches_max) return directory::not_fetched();
+    refresh();
+    TRY(check_not_dropped());
+  }
+  return {};
+}
+
 Result<> DatasetReads::fetch(Duration wait) {
   const Result<CatalogPtr> fetched = admin_->catalog(wait);
   if (!fetched && fetched.error().code == ErrorCode::not_found) {
@@ -21,7 +44,7 @@ Result<> DatasetReads::fetch(Duration wait) {
   const CatalogPtr catalog = TRY(fetched);
   const Dataset* found = TRY(catalog->dataset(name_));
   const std::lock_guard lock(mutex_);
-  if (dataset_ && catalog->version <= version_) return {};
+  if (dataset_.get() == found || catalog->version < version_) return {};
   gatherer.update([&](Placement& placement) { placement.absorb(*catalog, *found); });
   version_ = catalog->version;
   dataset_ = {catalog, found};
@@ -92,7 +115,17 @@ Result<ChoicePtr> DatasetReads::choose_known(const ReadOptions& options, Instant
 void DatasetReads::cover(Instant at, const ReadOptions& options, const ReadTerms& terms,
                          Done<Covered> done) {
   const Revision revision = revision_for(options);
-  if (!needs_catalog(options)) return done(Covered{wanted_by(options).ids, {}, revision});
+  if (!needs_catalog(options)) {
+    Wanted wanted = wanted_by(options);
+    if (holds(wanted) || is_rehearsal(terms.ahead))
+      return done(Covered{std::move(wanted.ids), {}, revision});
+    // A sensor that is not held is sought in every group.
+    return loops.refresh([this, wanted, revision, done = std::move(done)] {
+      if (!holds(wanted) && (!wanted.ids || !wanted.classes.empty()))
+        return done(directory::not_fetched());
+      done(Covered{wanted.ids, {}, revision});
+    });
+  }
   choose(at, options, terms,
          [picks = !options.channels.empty(), revision,
           done = std::move(done)](Result<ChoicePtr> choice) {
@@ -178,8 +211,11 @@ Result<DatasetPtr> DatasetReads::dataset_with(std::span<const SensorId> sensors)
   const std::uint64_t heard = labels_heard();
   for (unsigned fetches = 0;; ++fetches) {
     DatasetPtr known = dataset();
-    if (sensors.empty() || (known->find(sensors.back()) && known->knows_labels(heard, sensors) &&
-                            !lacks_a_loss(*known, gatherer))) {
+    if (sensors.empty()) return known;
+    const auto is_held = [&](SensorId id) { return known->find(id) != nullptr; };
+    if (!(known->is_whole() ? is_held(sensors.back()) : std::ranges::all_of(sensors, is_held))) {
+      admin_->wish(name_, {.ids{sensors.begin(), sensors.end()}});
+    } else if (known->knows_labels(heard, sensors) && !lacks_a_loss(*known, gatherer)) {
       return known;
     }
     if (fetches == fetches_max) return catalog_too_old();

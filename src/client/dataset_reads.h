@@ -34,8 +34,7 @@ class DatasetReads {
   template <class T>
   using Done = Reader::Done<T>;
 
-  DatasetReads(std::unique_ptr<Admin> admin, std::string name)
-      : admin_(std::move(admin)), name_(std::move(name)) {}
+  DatasetReads(std::unique_ptr<Admin> admin, std::string name, CatalogUse use);
   ~DatasetReads() { loops.close(); }
 
   Result<> fetch(Duration wait);
@@ -44,6 +43,10 @@ class DatasetReads {
   bool refresh();
 
   std::shared_ptr<const Dataset> dataset() const;
+
+  // Whether the catalogue holds all that such a read needs. If not, the next fetch brings that.
+  bool holds(const Wanted& wanted);
+  Result<> fetch_sensors(const Wanted& wanted);
 
   // Its name may be another dataset's by now, so its catalogue must not pass for the present one.
   Result<> check_not_dropped() const;
@@ -161,6 +164,7 @@ class DatasetReads {
   Omissions omissions_;
   std::unique_ptr<Admin> admin_;
   std::string name_;
+  const bool holds_all_;
   std::atomic<std::size_t> in_flight_ = 0;
   std::atomic<Instant> last_revision_ = beginning_of_time;  // That a read chose, and was given.
   std::atomic<Instant> archive_end_ = end_of_time;          // Until it is known.

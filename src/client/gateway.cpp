@@ -12,6 +12,7 @@
 #include "client/gateway_doubts.h"
 #include "client/gateway_thread.h"
 #include "client/timing.h"
+#include "directory/scope.h"
 #include "runtime/clock.h"
 #include "runtime/monitoring/log.h"
 #include "stream/opening.h"
@@ -126,8 +127,10 @@ class Gateway::Impl {
         cluster_(std::move(cluster)),
         dataset_(options.dataset),
         class_of_new_(options.sensor_class),
+        patience_(options.patience),
         is_script_(options.slot.empty()),
         adopts_on_arrival_(is_script_ || options.adopts_on_arrival),
+        follows_names_(options.catalog != CatalogUse::whole),
         thread_(std::move(loop), setup_of(std::move(options)), admin_->cached(), cluster_.id) {}
 
   ~Impl() { stop_liaison(); }
@@ -147,20 +150,31 @@ class Gateway::Impl {
 
   gateway::CoreThread& thread() { return thread_; }
   CatalogPtr catalog() const { return admin_->cached(); }
-  Result<CatalogPtr> fetch_catalog() {
-    return keeping_room([this] { return admin_->catalog(); });
+  Result<CatalogPtr> fetch_catalog(std::vector<std::string> names) {
+    directory::Wish wish{.names = std::move(names)};
+    admin_->wish(dataset_, wish);
+    return keeping_room([&]() -> Result<CatalogPtr> {
+      const CatalogPtr fetched = TRY(admin_->catalog());
+      const Dataset& dataset = dataset_in(fetched);
+      std::erase_if(wish.names, [&](const auto& name) { return dataset.find(name) != nullptr; });
+      return admin_->catalog_with(dataset_, wish, patience_);
+    });
   }
   const Dataset& dataset_in(const CatalogPtr& catalog) const { return *catalog->find(dataset_); }
 
   Result<std::vector<SensorId>> declare(std::vector<SensorSpec> sensors, double rate) {
-    if (!class_of_new_.empty()) {
-      const CatalogPtr known = TRY(fetch_catalog());
-      for (SensorSpec& spec : sensors) {
-        if (spec.sensor_class.empty() && dataset_in(known).find(spec.name) == nullptr)
-          spec.sensor_class = class_of_new_;
-      }
+    CatalogPtr known = catalog();
+    directory::Wish unknown;
+    for (const SensorSpec& spec : sensors) {
+      if (dataset_in(known).find(spec.name) == nullptr) unknown.names.push_back(spec.name);
     }
-    gateway::keep_doubts(dataset_in(catalog()), sensors);
+    if (!class_of_new_.empty() || !lacking(dataset_in(known), unknown).empty())
+      known = TRY(fetch_catalog(std::move(unknown.names)));
+    for (SensorSpec& spec : sensors) {
+      if (spec.sensor_class.empty() && dataset_in(known).find(spec.name) == nullptr)
+        spec.sensor_class = class_of_new_;
+    }
+    gateway::keep_doubts(dataset_in(known), sensors);
     const auto kept =
         thread_.call([](Core& core, Now /*now*/) { return core.group_for_new_sensors(); });
     if (kept) admin_->prefer_groups(dataset_, {*kept});
@@ -172,10 +186,12 @@ class Gateway::Impl {
   }
 
   Result<> adopt(std::span<const SensorId> sensors) {
-    TRY(fetch_catalog_with(*admin_, [&](const CatalogPtr& held) {
-      const std::size_t known = dataset_in(held).sensors.size();
-      return std::ranges::all_of(sensors, [&](SensorId id) { return raw(id) < known; });
+    admin_->wish(dataset_, {.ids{sensors.begin(), sensors.end()}});
+    const CatalogPtr known = TRY(fetch_catalog_with(*admin_, [&](const CatalogPtr& held) {
+      const Dataset& dataset = dataset_in(held);
+      return std::ranges::all_of(sensors, [&](SensorId id) { return dataset.find(id) != nullptr; });
     }));
+    if (follows_names_) follow_names_of(sensors, dataset_in(known));
     TRY(hire_carriers(sensors));
     return thread_.call([&](Core& core, Now now) {
       core.set_time(now);
@@ -238,10 +254,34 @@ class Gateway::Impl {
     return answer;
   }
 
+  // Its caller knows them by name, and a name may pass to another sensor.
+  void follow_names_of(std::span<const SensorId> sensors, const Dataset& dataset) {
+    directory::Wish wish;
+    for (const SensorId id : sensors) {
+      if (const Sensor* sensor = dataset.find(id)) wish.names.push_back(sensor->name);
+    }
+    admin_->wish(dataset_, wish);
+  }
+
+  // The core's thread must not wait for the lock of the wishes.
+  void on_catalog_needed(std::optional<SensorId> sensor) {
+    const std::lock_guard lock(mutex_);
+    if (sensor) needed_.insert(*sensor);
+    refresh_wanted_ = true;
+    nudged_.notify_all();
+  }
+
+  void wish_for_needed() {
+    std::unique_lock lock(mutex_);
+    const std::set<SensorId> needed = std::exchange(needed_, {});
+    lock.unlock();
+    admin_->wish(dataset_, {.ids{needed.begin(), needed.end()}});
+  }
+
   gateway::Setup setup_of(GatewayOptions options) {
     std::string owner = owner_name(options);
     return {std::move(options), std::move(owner), random_seed(), [this](const Event& event) {
-              if (event.kind == Event::Kind::catalog_needed) return nudge(refresh_wanted_);
+              if (event.kind == Event::Kind::catalog_needed) return on_catalog_needed(event.sensor);
               log_gateway_event(event, dataset_in(catalog()));
             }};
   }
@@ -267,14 +307,11 @@ class Gateway::Impl {
     return {};
   }
 
-  void nudge(bool& flag) {
-    const std::lock_guard lock(mutex_);
-    flag = true;
-    nudged_.notify_all();
-  }
-
   void stop_liaison() {
-    nudge(stopping_);
+    std::unique_lock lock(mutex_);
+    stopping_ = true;
+    nudged_.notify_all();
+    lock.unlock();
     std::call_once(joined_, [&] {
       if (liaison_.joinable()) liaison_.join();
     });
@@ -299,6 +336,7 @@ class Gateway::Impl {
 
   void keep_in_touch() {
     for (copy_.keep(); rest(); copy_.keep()) {
+      wish_for_needed();
       const Uptime asked_at = steady_now();
       Result<CatalogPtr> fetched = admin_->catalog(timing::refresh_wait);
       // An answer from before a pause of this process says nothing of the names since.
@@ -340,8 +378,10 @@ class Gateway::Impl {
   ClusterFile cluster_;
   std::string dataset_;
   std::string class_of_new_;
+  Duration patience_;
   bool is_script_;
   bool adopts_on_arrival_;
+  bool follows_names_;
   Load load_;
   // On the core's thread: the sensors that the next wait is about, or that the last was.
   std::set<SensorId> adopted_;
@@ -353,6 +393,7 @@ class Gateway::Impl {
   std::condition_variable nudged_;
   bool stopping_ = false;
   bool refresh_wanted_ = false;
+  std::set<SensorId> needed_;  // By the core, which does not hold them.
   std::once_flag joined_;
   gateway::CoreThread thread_;
   std::thread liaison_;
@@ -373,6 +414,12 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
       {.role = Role::writer, .hooks = hooks_of(options), .must_be_heard = !options.slot.empty()}));
   std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster_file, Role::writer, options.dataset));
   admin->set_patience(options.patience);
+  if (options.hooks != nullptr && options.hooks->wishes) {
+    admin->hold_only(options.hooks->wishes);
+  } else if (options.catalog != CatalogUse::whole) {
+    admin->hold_only(std::make_shared<directory::Wishes>(options.catalog));
+  }
+  admin->wish(options.dataset, {});
   gateway::CatalogCopy copy(options, *admin);
   const bool recalled = copy.recall(options.hooks != nullptr && options.hooks->directory_is_silent);
   // The first answer comes several round trips after a dial, and only then is the distance known.
@@ -418,7 +465,11 @@ Result<> Gateway::wait_until_ready(std::span<const SensorId> sensors) {
 }
 
 CatalogPtr Gateway::catalog() const { return impl_->catalog(); }
-Result<CatalogPtr> Gateway::fetch_catalog() { return impl_->fetch_catalog(); }
+
+Result<CatalogPtr> Gateway::fetch_catalog(std::vector<std::string> names) {
+  return impl_->fetch_catalog(std::move(names));
+}
+
 Key Gateway::next_key(SensorId sensor) { return impl_->thread().next_key(sensor); }
 
 Token Gateway::token(Key key) const {

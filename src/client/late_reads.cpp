@@ -80,6 +80,7 @@ void DatasetReads::pin(Instant to, ReadOptions options, Done<ReadOptions> done) 
 
 Result<std::shared_ptr<Scan>> DatasetReads::scan_rejected(Instant from, Instant to,
                                                           const ReadOptions& options) {
+  TRY(fetch_sensors(wanted_by(options)));
   const auto check_labels_kept = [&]() -> Result<> {
     if (options.sensors) return {};
     return LabelsUse{names_of(to, options)}.check_classes(*dataset(), options.classes);

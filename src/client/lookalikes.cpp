@@ -16,7 +16,7 @@ namespace {
 // A device, its gateway, an IDCODE, and a station or a name.
 using PmuMark = std::array<std::string_view, 4>;
 
-std::string_view unnumbered(std::string_view name) { return name.substr(0, name.rfind('~')); }
+using devices::unnumbered;
 
 // A stream's `station` is its own name, which tells it from its simulation. Its `device` is only
 // the revision of its configuration.

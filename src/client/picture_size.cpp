@@ -16,7 +16,7 @@ std::size_t picture_bytes(const Dataset& dataset, std::span<const SensorId> sens
 std::size_t picture_bytes(const Dataset& dataset) {
   std::size_t value_bytes = 0;
   for (const Sensor& sensor : dataset.sensors) value_bytes += size_of(sensor.schema->layout);
-  return picture_bytes(dataset.sensors.size(), value_bytes);
+  return picture_bytes(dataset.sensors.held(), value_bytes);
 }
 
 }  // namespace freezeframe

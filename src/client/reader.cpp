@@ -159,9 +159,10 @@ Reader::Reader(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 Reader::~Reader() = default;
 
 Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
-                                                const std::string& dataset, unsigned threads) {
-  auto impl =
-      std::make_unique<Impl>(TRY(Admin::connect(cluster_file, Role::reader, dataset)), dataset);
+                                                const std::string& dataset, unsigned threads,
+                                                CatalogUse use) {
+  auto impl = std::make_unique<Impl>(TRY(Admin::connect(cluster_file, Role::reader, dataset)),
+                                     dataset, use);
   TRY(impl->fetch(1s));
   const std::size_t cores = std::max(1U, std::thread::hardware_concurrency());
   const std::size_t wanted = impl->dataset()->groups.size() / groups_per_thread + 1;
@@ -392,8 +393,11 @@ std::vector<Result<ReplicaDigest>> Reader::verify(Instant at, Duration wait,
 }
 
 Result<Instant> Reader::stable(const ReadOptions& options) {
-  const bool any_group = is_filtered(options) && !fetch_dataset()->has_names(options.filter);
   const ReadOptions named{.sensors = options.sensors, .filter = options.filter};
+  // Whatever it does not hold may be in any group.
+  const bool is_held = !(named.sensors || is_filtered(named)) || fetch_sensors(named);
+  const bool any_group =
+      !is_held || (is_filtered(named) && !fetch_dataset()->has_names(named.filter));
   const Selection sensors = any_group ? Selection() : TRY(impl_->cover_known(named)).sensors;
   ReadTerms terms = terms_of(options);
   terms.frontier_only = true;
@@ -417,7 +421,14 @@ void Reader::reserve_pictures(std::size_t count) {
   const auto known = dataset();
   std::size_t value_bytes = 0;
   for (const Sensor& sensor : known->sensors) value_bytes += size_of(sensor.schema->layout);
-  impl_->pictures.frames().reserve(count, known->sensors.size(), value_bytes);
+  impl_->pictures.frames().reserve(count, known->sensors.held(), value_bytes);
+}
+
+Result<> Reader::fetch_sensors(const ReadOptions& options,
+                               std::span<const std::string> conditions) {
+  Wanted wanted = wanted_by(options);
+  add_expressions(conditions, wanted);
+  return impl_->fetch_sensors(wanted);
 }
 
 std::shared_ptr<const Dataset> Reader::dataset() const { return impl_->dataset(); }
@@ -463,11 +474,17 @@ Result<std::shared_ptr<const Dataset>> Reader::dataset_of(const Picture& picture
 }
 
 Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
+  TRY(fetch_sensors(options));
   if (!impl_->refresh()) {
     // The groups show whether it lacks a sensor or a change. An open archive has no frontier.
     TRY(impl_->check_not_dropped());
-    const ReadOptions all{.wait = options.wait, .classes = options.classes};
-    TRY(impl_->choose(dataset()->archive ? beginning_of_time : TRY(stable(all)), all));
+    ReadOptions all{.wait = options.wait, .classes = options.classes};
+    const Instant at = dataset()->archive ? beginning_of_time : TRY(stable(all));
+    if (!dataset()->is_whole())
+      std::tie(all.sensors, all.filter) = std::tie(options.sensors, options.filter);
+    const Result<ChoicePtr> judged = impl_->choose(at, all);
+    if (!judged && (judged.error().code != ErrorCode::not_found || !is_filtered(all)))
+      return fail(judged.error());
   }
   const ChoicePtr choice = TRY(impl_->choose_known(options));
   CatalogView view = TRY(impl_->derived.view_of(choice, options));
@@ -479,6 +496,7 @@ Result<CatalogView> Reader::catalog_now(const ReadOptions& options) {
 }
 
 Result<CatalogView> Reader::catalog_of_rejected(Instant to, const ReadOptions& options) {
+  TRY(fetch_sensors(options));
   impl_->refresh();
   const ChoicePtr choice = TRY(impl_->choose_known(options, to));
   return impl_->derived.view_of(choice, options);

@@ -1,5 +1,6 @@
 #include "devices/admission.h"
 
+#include "devices/device_wishes.h"
 #include "devices/timing.h"
 #include "directory/registration.h"
 #include "runtime/monitoring/log.h"
@@ -101,6 +102,7 @@ void Admission::reconcile() {
   Result<const Dataset*> dataset = (*catalog)->dataset(settings_.dataset);
   if (!dataset) return try_again(dataset.error());
   const std::vector<Seen> routes = survey(**dataset);
+  const bool holds_enough = fetch_sensors_for(routes, *catalog);
   catalog = tell_of_doubts(*catalog);
   dataset = (*catalog)->dataset(settings_.dataset);
   std::vector<Request> requests = decide(**catalog, **dataset, routes);
@@ -112,10 +114,35 @@ void Admission::reconcile() {
     let_seals_pass();
     fit_lateness(**dataset, requests);
   }
-  register_new(**dataset, requests);
+  if (holds_enough) {
+    register_new(**dataset, requests);
+  } else if (!requests.empty()) {
+    try_again(directory::not_fetched().value());
+  }
   // Until now an old sensor has held the seal, so that the first records of a new one are on time.
   release_unused(**dataset);
   review_at_ = std::min(review_at_, fit_.restate());
+}
+
+// Until it has them all, it may take on sensors that it knows, as by an old catalogue. But a name
+// that seems to be free may not be.
+bool Admission::fetch_sensors_for(const std::vector<Seen>& routes, CatalogPtr& catalog) {
+  constexpr int rounds_max = 8;
+  std::vector<const PmuFacts*> pmus;
+  pmus.reserve(routes.size());
+  for (const Seen& seen : routes) pmus.push_back(&seen.route->pmu);
+  for (int round = 0; round < rounds_max; ++round) {
+    const Dataset& dataset = *catalog->find(settings_.dataset);
+    directory::Wish wish = wish_for_own(settings_, names_);
+    wish.add(wish_for_heard(dataset, pmus));
+    admin_.wish(dataset.name, wish);
+    if (lacking(dataset, wish).empty()) return true;
+    if (admin_.stale()) break;
+    const Result<CatalogPtr> wider = admin_.catalog(directory::timing::brief_wait);
+    if (!wider || !(*wider)->dataset(settings_.dataset)) break;
+    catalog = *wider;
+  }
+  return false;
 }
 
 // What is not admitted by now may wait for as long as the directory is away.

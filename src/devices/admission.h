@@ -64,6 +64,7 @@ class Admission {
   void let_seals_pass();
   CatalogPtr tell_of_doubts(CatalogPtr catalog);
   std::vector<Seen> survey(const Dataset& dataset);
+  bool fetch_sensors_for(const std::vector<Seen>& routes, CatalogPtr& catalog);
   std::vector<Request> decide(const Catalog& catalog, const Dataset& dataset,
                               const std::vector<Seen>& routes);
   bool awaits_comparison(const Request& request, const Catalog& catalog, ClusterStatus& statuses);

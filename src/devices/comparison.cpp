@@ -13,7 +13,7 @@ Result<Comparison::Finding> Comparison::compare(const Route& route, SensorId sen
   if (!began) return Finding::pending;
   const Finding unproven =
       writer == Writer::stranger ? Finding::other_source : Finding::same_source;
-  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1));
+  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1, CatalogUse::minimal));
   const ReadOptions options{
       .sensors = {{sensor}}, .wait = directory::timing::brief_wait, .counts = true};
   const Duration span =

@@ -140,7 +140,8 @@ Result<> ConfigTags::judge(const Seen& device, const Sensor& sensor, std::vector
 
 // An earlier stamp only widens the doubt, so it does not wait for `by` to become stable.
 Result<Instant> ConfigTags::last_stamp(SensorId sensor, Instant by) {
-  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, settings_.dataset, 1));
+  if (!reader_)
+    reader_ = TRY(Reader::connect(cluster_file_, settings_.dataset, 1, CatalogUse::minimal));
   const Instant stable = TRY(stable_for(*reader_, {sensor}));
   Result<Instant> last = last_stamp_of(*reader_, {sensor}, std::min(by, stable));
   return reads::is_gone(last) ? beginning_of_time : last;

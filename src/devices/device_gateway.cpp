@@ -1,6 +1,7 @@
 #include "devices/device_gateway.h"
 
 #include "client/catalog_copy.h"
+#include "devices/device_wishes.h"
 #include "devices/gap_check.h"
 #include "devices/reload_check.h"
 #include "devices/timing.h"
@@ -107,6 +108,9 @@ Result<> DeviceGateway::open_admin() {
   }
   admin_ = TRY(std::move(opened));
   admin_->set_patience(timing::directory_patience);
+  hooks_.wishes = std::make_shared<directory::Wishes>(CatalogUse::selected);
+  admin_->hold_only(hooks_.wishes);
+  admin_->wish(settings_.dataset, wish_for_own(settings_, former_->gateways()));
   return {};
 }
 
@@ -314,6 +318,15 @@ Result<> DeviceGateway::reload(GatewaySettings changed) {
     return check_reload(settings_, changed, *feed_, *catalog, former_->gateways());
   };
   if (!admin_) TRY(check(std::make_shared<Catalog>()));
+  const directory::Wish own = wish_for_own(changed, former_->gateways());
+  if (gateway_) {
+    std::ignore = admin_->catalog_with(settings_.dataset, own);
+    const CatalogPtr held = gateway_->catalog();
+    if (!lacking(*held->find(settings_.dataset), own).empty())
+      std::ignore = gateway_->fetch_catalog();
+  } else if (admin_) {
+    admin_->wish(settings_.dataset, own);
+  }
   // Its class may have been made just now.
   if (admin_ && !check(admin_->cached())) TRY(check(admin_->catalog().value_or(admin_->cached())));
   feed_->listen_to(changed.devices, changed.taps);

@@ -3,7 +3,6 @@
 #include "base/fail.h"
 #include "devices/timing.h"
 #include "directory/origins.h"
-#include "formats/recording.h"
 
 namespace freezeframe::devices {
 
@@ -21,12 +20,14 @@ bool GapCheck::finds_none(Instant from, Instant to) {
 }
 
 Result<bool> GapCheck::read(Instant from, Instant to) const {
-  const std::unique_ptr<Reader> reader = TRY(Reader::connect(cluster_file_, dataset_, 1));
-  const CatalogView catalog = TRY(reader->catalog_at(to));
+  const std::unique_ptr<Reader> reader =
+      TRY(Reader::connect(cluster_file_, dataset_, 1, CatalogUse::minimal));
   std::vector<SensorId> sensors;
-  for (const Sensor& sensor : catalog.dataset->sensors) {
-    if (gateways_.contains(std::string(formats::tag_in(sensor.tags, gateway_tag))))
-      sensors.push_back(sensor.id);
+  for (const std::string& name : gateways_) {
+    const SensorFilter own{.tags{{std::string(gateway_tag), name}}};
+    const Result<CatalogView> catalog = reader->catalog_at(to, {.filter = own});
+    if (!catalog && catalog.error().code != ErrorCode::not_found) return fail(catalog.error());
+    if (catalog) std::ranges::copy(catalog->dataset->select(own), std::back_inserter(sensors));
   }
   if (sensors.empty()) return false;
   const Gaps found = TRY(reader->gaps(from, to, {.sensors = std::move(sensors)},

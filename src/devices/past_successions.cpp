@@ -42,7 +42,7 @@ void PastSuccessions::step(const Catalog& catalog) {
   }
   // The other gateway of a pair may make one at any time.
   const Dataset* dataset = catalog.find(dataset_);
-  if (steady_now() < look_at_ || dataset == nullptr || dataset->sensors.size() == sensors_seen_)
+  if (steady_now() < look_at_ || dataset == nullptr || dataset->sensors.held() == sensors_seen_)
     return;
   look_at_ = steady_now() + timing::look_for_successors_min;
   std::vector<SensorId> own;
@@ -54,7 +54,7 @@ void PastSuccessions::step(const Catalog& catalog) {
     return judged_.contains(set) || !may_be_one_pmu(*dataset, set);
   });
   if (sets.empty()) {
-    sensors_seen_ = dataset->sensors.size();
+    sensors_seen_ = dataset->sensors.held();
     look_every_ = timing::look_for_successors_min;
   } else {
     reading_ = std::async(std::launch::async, &PastSuccessions::read_orders, this, std::move(sets));
@@ -73,7 +73,7 @@ PastSuccessions::Findings PastSuccessions::read_orders(const std::vector<Lookali
 }
 
 Result<PastSuccessions::Order> PastSuccessions::read_order(const Lookalikes& set) {
-  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1));
+  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1, CatalogUse::minimal));
   reader_->fetch_dataset();
   const Instant stable = TRY(stable_for(*reader_, set));
   Instant former_end = beginning_of_time;

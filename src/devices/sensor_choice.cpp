@@ -1,8 +1,6 @@
 #include "devices/sensor_choice.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/finder.hpp>
-#include <boost/algorithm/string/iter_find.hpp>
 #include <charconv>
 #include <functional>
 
@@ -13,9 +11,6 @@
 namespace freezeframe::devices {
 namespace {
 
-// The other gateways whose frames were seen to be a sensor's, latest first.
-constexpr std::string_view sharers_tag = "also_heard_by";
-constexpr std::string_view sharers_separator = ", ";
 constexpr std::size_t sharers_size_max = 512;
 
 // How often its PMU had gone back to an earlier sensor, when it last began to write this one.
@@ -31,13 +26,6 @@ Turn turn_of(const Sensor& sensor) {
   std::uint32_t returns = 0;
   std::from_chars(text.begin(), text.end(), returns);
   return {returns, sensor.id};
-}
-
-std::vector<std::string> sharers_of(const Sensor& sensor) {
-  std::vector<std::string> sharers;
-  const std::string_view list = tag_in(sensor.tags, sharers_tag);
-  if (!list.empty()) boost::iter_split(sharers, list, boost::first_finder(sharers_separator));
-  return sharers;
 }
 
 // A device that sends unasked is known by its host, since the rest of its label is the gateway's.
@@ -94,8 +82,7 @@ SensorChooser::SensorChooser(const Dataset& dataset, const GatewaySettings& sett
                              const std::set<std::string>& gateways)
     : dataset_(dataset), gateway_(settings.gateway), gateways_(gateways), taps_(settings.taps) {
   for (const DeviceSettings& device : settings.devices) devices_[device.label()] = &device;
-  for (std::uint32_t id = 0; id < dataset.sensors.size(); ++id) {
-    const Sensor& sensor = *dataset.find(SensorId{id});
+  for (const Sensor& sensor : dataset.sensors) {
     if (origin_of(sensor.tags).empty()) continue;
     (sensor.retired ? retired_by_station_ : by_station_)
         .insert({{sensor.installation.station, sensor.installation.device}, &sensor});
@@ -136,7 +123,7 @@ bool SensorChooser::has_former_name(const Sensor& sensor) const {
 }
 
 bool SensorChooser::is_shared(const Sensor& sensor) const {
-  return std::ranges::any_of(sharers_of(sensor),
+  return std::ranges::any_of(sharers_in(sensor.tags),
                              [this](const std::string& name) { return gateways_.contains(name); });
 }
 
@@ -144,7 +131,7 @@ bool SensorChooser::is_shared(const Sensor& sensor) const {
 // the first may still be the writer. So that evidence is kept, for the first one's next start.
 void SensorChooser::note_sharers(Choice& choice) const {
   if (choice.known == nullptr || !tag_in(choice.spec.tags, sharers_tag).empty()) return;
-  std::vector<std::string> sharers = sharers_of(*choice.known);
+  std::vector<std::string> sharers = sharers_in(choice.known->tags);
   if (choice.taken_over) {
     if (!choice.foreign && choice.former_name.empty()) return;  // The device has moved here.
     sharers.emplace(sharers.begin(), tag_in(choice.known->tags, gateway_tag));

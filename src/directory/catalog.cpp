@@ -13,10 +13,6 @@
 namespace freezeframe {
 namespace {
 
-std::uint32_t hash_of(const std::string& name) {
-  return static_cast<std::uint32_t>(std::hash<std::string>()(name));
-}
-
 bool has_tags(const Sensor& sensor, const std::vector<Tag>& tags) {
   return std::all_of(tags.begin(), tags.end(), [&](const Tag& tag) {
     return std::find(sensor.tags.begin(), sensor.tags.end(), tag) != sensor.tags.end();
@@ -68,43 +64,21 @@ std::uint64_t Timing::load() const {
 }
 
 const Sensor* NameIndex::find(const SharedVector<Sensor>& sensors, const std::string& name) const {
-  if (buckets_.empty()) return nullptr;
-  const std::uint32_t hash = hash_of(name);
   const Sensor* found = nullptr;
-  for (std::uint32_t link = buckets_[bucket_of(hash)]; link != no_link; link = links_[link].next) {
-    if (links_[link].hash != hash) continue;
-    const Sensor& sensor = sensors[raw(links_[link].sensor)];
+  index_.for_each(SharedIndex::hash_of(name), [&](std::uint32_t id) {
+    const Sensor& sensor = sensors[id];
     if (sensor.name == name && (found == nullptr || sensor.id < found->id)) found = &sensor;
-  }
+  });
   return found;
 }
 
-void NameIndex::add(const SharedVector<Sensor>& sensors, SensorId id) {
-  if (buckets_.empty()) buckets_.push_back(no_link);
-  const std::uint32_t hash = hash_of(sensors[raw(id)].name);
-  const std::size_t bucket = bucket_of(hash);
-  for (std::uint32_t link = buckets_[bucket]; link != no_link; link = links_[link].next) {
-    if (links_[link].hash == hash && links_[link].sensor == id) return;
-  }
-  links_.push_back({hash, id, buckets_[bucket]});
-  buckets_.edit(bucket) = static_cast<std::uint32_t>(links_.size() - 1);
-  add_bucket();
+void NameIndex::add(std::string_view name, SensorId id) {
+  index_.add(SharedIndex::hash_of(name), raw(id));
 }
 
-std::size_t NameIndex::bucket_of(std::uint32_t hash) const {
-  const std::size_t range = std::bit_ceil(buckets_.size());
-  const std::size_t bucket = hash & (range - 1);
-  return bucket < buckets_.size() ? bucket : bucket - range / 2;
-}
-
-void NameIndex::add_bucket() {
-  const std::size_t split = buckets_.size() - std::bit_floor(buckets_.size());
-  buckets_.push_back(no_link);
-  if (buckets_[split] == no_link) return;
-  for (std::uint32_t link = std::exchange(buckets_.edit(split), no_link); link != no_link;) {
-    Link& moved = links_.edit(link);
-    link = std::exchange(moved.next, std::exchange(buckets_.edit(bucket_of(moved.hash)), link));
-  }
+void NameIndex::add_bearers(std::string_view name, std::vector<SensorId>& bearers) const {
+  index_.for_each(SharedIndex::hash_of(name),
+                  [&](std::uint32_t id) { bearers.push_back(SensorId{id}); });
 }
 
 std::uint64_t DatasetHead::labels_version(GroupId group) const {
@@ -168,9 +142,7 @@ bool Dataset::was_in(std::span<const std::string> among, const Sensor& sensor) c
   return is_among(sensor.group) || std::ranges::any_of(sensor.former_groups, is_among);
 }
 
-const Sensor* Dataset::find(SensorId id) const {
-  return raw(id) < sensors.size() ? &sensors[raw(id)] : nullptr;
-}
+const Sensor* Dataset::find(SensorId id) const { return sensors.find(raw(id)); }
 
 const Sensor* Dataset::find(const std::string& sensor_name) const {
   return names.find(sensors, sensor_name);

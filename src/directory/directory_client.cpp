@@ -14,7 +14,11 @@ namespace freezeframe::directory {
 namespace {
 
 // A shorter one says nothing of the link's speed.
-constexpr std::size_t long_page_min = 64 << 10;
+constexpr std::size_t long_page_min = 32 << 10;
+
+// Then another replica is asked for the snapshot. It doubles each time, since all may be as slow.
+constexpr std::size_t asks_in_vain_max = 4;
+constexpr std::size_t doublings_max = 6;
 
 }  // namespace
 
@@ -39,7 +43,7 @@ void DirectoryClient::begin(Now now) {
 void DirectoryClient::refresh(Now now) {
   begin(now);
   refreshing_ = true;
-  if (writer_) send(*writer_, AskEntries{catalog_->version});
+  if (writer_) send(*writer_, download_ ? AskEntries{} : AskEntries{catalog().version});
 }
 
 void DirectoryClient::ask(DirectoryMessage::Body request, Now now) {
@@ -64,16 +68,12 @@ void DirectoryClient::set_nodes(std::vector<NodeId> nodes, Now now) {
 }
 
 Uptime DirectoryClient::fetching_until() const {
-  const auto has_more = [this](const auto& each) { return each.second > catalog_->version; };
-  if (page_asked_at_ != never && std::ranges::any_of(offered_, has_more))
+  const auto has_more = [this](const auto& each) { return each.second > catalog().version; };
+  if (page_asked_at_ != never &&
+      (download_ ? offered_.contains(download_->from) : std::ranges::any_of(offered_, has_more)))
     return page_asked_at_ + timing::page_wait;
   // The writer's word that there are no more may be behind a second copy of the last page.
   return page_came_at_ + 3 * page_took_;
-}
-
-CatalogPtr DirectoryClient::snapshot() {
-  shared_ = true;
-  return catalog_;
 }
 
 void DirectoryClient::on_message(Peer from, Message&& message, Now now) {
@@ -122,6 +122,17 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
                      "program began; start it again"};
     return cancel();
   }
+  note_writer(from, entries, now);
+  if (!refreshing_) return;
+  if (offered_.try_emplace(from, entries.version).second)
+    offered_max_ = std::max(offered_max_, entries.version);
+  if (const Result<> fetched = fetch_from(from, entries, now); !fetched) {
+    trouble_ = fetched.error();
+    cancel();
+  }
+}
+
+void DirectoryClient::note_writer(NodeId from, const Entries& entries, Now now) {
   if (entries.from_writer) {
     if (writer_ != from && (!writer_ || !entries.passed_on || is_overdue(now))) {
       send_at_ = now.steady;
@@ -132,39 +143,89 @@ void DirectoryClient::on_entries(NodeId from, const Entries& entries, Now now) {
       detours_ = entries.passed_on;
     }
     sweep_at_ = now.steady + timing::sweep_after;
-  } else if (writer_ == from) {
+  } else if (writer_ == from && !entries.snapshot) {
     writer_.reset();
   }
   if (!entries.from_writer && entries.version == 0) give_up_on(from, now);
-  if (!refreshing_) return;
-  if (offered_.try_emplace(from, entries.version).second)
-    offered_max_ = std::max(offered_max_, entries.version);
-  if (entries.after == catalog_->version && !entries.entries.empty()) {
-    for (const SharedBytes& entry : entries.entries) {
-      if (const Result<> taken = take(entry); !taken) {
-        trouble_ = taken.error();
-        return cancel();
-      }
-    }
-    note_page(entries, now);
-  }
-  if (entries.version <= catalog_->version) {
-    // A writer that lacks what another replica gave us, or confirmed, has been replaced.
-    if (entries.from_writer && entries.version == catalog_->version &&
-        entries.version >= confirmed_) {
-      refreshing_ = false;
-      offered_max_ = 0;
-    }
-  } else if (now.steady >= pull_at_) {
-    send(from, AskEntries{catalog_->version});
-    page_asked_at_ = std::min(page_asked_at_, now.steady);
-    pull_at_ = now.steady + std::max(timing::resend_after, 2 * page_took_);
-  }
 }
 
-void DirectoryClient::note_page(const Entries& entries, Now now) {
-  std::size_t size = 0;
-  for (const SharedBytes& entry : entries.entries) size += entry.size();
+Result<> DirectoryClient::fetch_from(NodeId from, const Entries& entries, Now now) {
+  using enum Follower::Need;
+  has_seen_snapshots_ = has_seen_snapshots_ || entries.weight;
+  if (download_ && entries.snapshot) TRY(take_piece(*entries.snapshot, now));
+  if (download_ && now.steady >= pull_at_ &&
+      download_->asked_in_vain++ >= asks_in_vain_max
+                                        << std::min(downloads_given_up_, doublings_max)) {
+    RARE_PATH("directory client: gives a snapshot up");
+    ++downloads_given_up_;
+    download_.reset();
+  }
+  if (download_) {
+    if (now.steady >= pull_at_) pull(download_->from, {.snapshot = download_->ask}, now);
+    return {};
+  }
+
+  // Only then does it show that its log goes on from the entries that this has.
+  const bool goes_on =
+      entries.after == catalog().version && (entries.after == 0 || entries.last_skipped);
+  Follower::Need need = follower_.need(entries.weight.value_or(0));
+  if (goes_on && need != a_new_start && !entries.entries.empty()) {
+    TRY(follower_.take(entries.entries, has_seen_snapshots_));
+    std::size_t size = 0;
+    for (const SharedBytes& entry : entries.entries) size += entry.size();
+    note_page(size, now);
+    need = follower_.need(entries.weight.value_or(0));
+  }
+
+  const std::uint64_t version = catalog().version;
+  if (entries.version < version) return {};
+  if (need != nothing && entries.weight && (goes_on || need == more_sensors)) {
+    const AskSnapshot ask{random_(), 0, version, SharedBytes(serialize(follower_.order_for(need)))};
+    download_.emplace(from, ask, SnapshotLoader(follower_.share()));
+    pull(from, {.snapshot = ask}, now);
+  } else if (entries.version > version || need != nothing) {
+    // One with no snapshots is of no use to it, and would keep the others from being asked.
+    if (now.steady >= pull_at_ && (need == nothing || entries.weight)) pull(from, {version}, now);
+  } else if (entries.from_writer && version >= confirmed_ && !follower_.awaits_entries()) {
+    // A writer that lacks what another replica gave us, or confirmed, has been replaced.
+    refreshing_ = false;
+    offered_max_ = 0;
+  } else if (entries.snapshot && writer_) {
+    send(*writer_, AskEntries{version});
+  }
+  return {};
+}
+
+Result<> DirectoryClient::take_piece(const SnapshotPiece& piece, Now now) {
+  using Kind = SnapshotPiece::Kind;
+  Download& download = *download_;
+  if (piece.session != download.ask.session || piece.number != download.ask.piece) return {};
+  download.asked_in_vain = 0;
+  if (piece.kind != Kind::busy) download.ask.order = {};
+  if (piece.kind == Kind::busy || piece.kind == Kind::working) {
+    page_asked_at_ = now.steady;
+    return {};
+  }
+  note_page(piece.bytes.size(), now);
+  const Result<> taken =
+      piece.kind == Kind::gone ? fail({ErrorCode::damaged, {}}) : download.loader.take(piece.bytes);
+  ++download.ask.piece;
+  if (taken && !download.loader.is_done()) return {};
+  if (taken) {
+    follower_.take_snapshot(download.loader);
+    downloads_given_up_ = 0;
+  }
+  download_.reset();
+  return taken || taken.error().code != ErrorCode::damaged ? taken : Result<>();
+}
+
+void DirectoryClient::pull(NodeId from, AskEntries ask, Now now) {
+  send(from, std::move(ask));
+  page_asked_at_ = std::min(page_asked_at_, now.steady);
+  pull_at_ = now.steady + std::max(timing::resend_after, 2 * page_took_);
+}
+
+void DirectoryClient::note_page(std::size_t size, Now now) {
   if (size >= long_page_min && page_asked_at_ != never) {
     page_took_ = now.steady - page_asked_at_;
     page_came_at_ = now.steady;
@@ -174,45 +235,26 @@ void DirectoryClient::note_page(const Entries& entries, Now now) {
 }
 
 bool DirectoryClient::is_of_another_life(const Entries& entries) const {
-  if (catalog_->version == 0) return false;
-  return entries.first.value_or(first_checksum_) != first_checksum_ ||
-         (entries.after == catalog_->version &&
-          entries.last_skipped.value_or(last_checksum_) != last_checksum_);
+  if (catalog().version == 0) return false;
+  const auto [first, last, weight] = follower_.trace();
+  return entries.first.value_or(first) != first ||
+         (entries.after == catalog().version && entries.last_skipped.value_or(last) != last);
 }
 
-bool DirectoryClient::recall(std::span<const SharedBytes> log) {
-  const std::vector<SharedBytes>& own = entries();
-  const std::size_t common = std::min(own.size(), log.size());
-  for (std::size_t nth = 0; nth < common; ++nth) {
-    if (checksum_of_entry(own[nth]) != checksum_of_entry(log[nth])) return false;
-  }
-  offered_max_ = 0;
-  // Release 0.8.0 keeps every entry plain, and a packed one cannot follow on from those.
-  if (log.size() > common) takes_packed_ = false;
-  return std::ranges::all_of(log.subspan(common),
-                             [this](const SharedBytes& entry) { return take(entry).has_value(); });
-}
-
-Result<> DirectoryClient::take(const SharedBytes& stored) {
-  const Result<Entry> entry =
-      deserialize<Entry>(chains_.unpack(stored).value_or(SharedBytes()).span());
-  if (!entry) {
-    return fail(
-        ErrorCode::invalid,
-        "entry {} of the catalogue cannot be read; this program may be older than the nodes",
-        catalog_->version + 1);
-  }
-  last_checksum_ = checksum_of_entry(stored);
-  if (catalog_->version == 0) first_checksum_ = last_checksum_;
-  if (std::exchange(shared_, false)) catalog_ = std::make_shared<Catalog>(*catalog_);
-  TRY(apply_entry(*entry, *catalog_));
-  if (entries_) entries_->push_back(stored);
-  return {};
+bool DirectoryClient::recall(const KeptLog& log) {
+  download_.reset();
+  const bool is_recalled = follower_.recall(log);
+  if (is_recalled) offered_max_ = 0;
+  return is_recalled;
 }
 
 void DirectoryClient::on_disconnect(Peer peer, Now now) {
   if (!is_node(peer)) return;
   offered_.erase(node_of(peer));
+  if (download_ && download_->from == node_of(peer)) {
+    download_.reset();
+    survey_at_ = pull_at_ = now.steady;
+  }
   if (writer_ == node_of(peer)) {
     writer_.reset();
     survey_at_ = pull_at_ = now.steady;
@@ -240,7 +282,7 @@ Uptime DirectoryClient::on_turn(Now now) {
 }
 
 Nodes DirectoryClient::known_replicas() const {
-  if (const Group* group = catalog_->find(directory_group)) return replicas_of(*group);
+  if (const Group* group = catalog().find(directory_group)) return replicas_of(*group);
   return {nodes_.begin(), nodes_.begin() + std::ptrdiff_t(std::min(nodes_.size(), roster_size))};
 }
 
@@ -257,7 +299,7 @@ void DirectoryClient::survey(Now now) {
   if (writer_ && !contains(asked, *writer_)) asked.push_back(*writer_);
   // The file's first nodes may be switched off for good, and then its last are the likeliest to
   // run. From the third on, each survey asks a few more, so a slow answer costs no sweep.
-  if (catalog_->version == 0 && !writer_ && survey_interval_ > 4 * timing::survey_interval_min) {
+  if (catalog().version == 0 && !writer_ && survey_interval_ > 4 * timing::survey_interval_min) {
     const auto more = std::min<std::size_t>(survey_interval_ / timing::survey_interval_min,
                                             nodes_.size() - asked.size());
     for (std::size_t nth = 0; nth < more; ++nth)
@@ -274,11 +316,11 @@ void DirectoryClient::survey(Now now) {
 
 void DirectoryClient::send(NodeId to, DirectoryMessage::Body body) {
   if (auto* ask = std::get_if<AskEntries>(&body)) {
-    ask->pass_on = detours_;
-    ask->takes_packed = takes_packed_;
+    ask->pass_on = detours_ && !ask->snapshot;
+    ask->takes_packed = follower_.takes_packed();
   }
   // Another life must make no change for this client, but its entries show what has happened.
-  const Life life = std::holds_alternative<AskEntries>(body) ? Life{} : catalog_->life;
+  const Life life = std::holds_alternative<AskEntries>(body) ? Life{} : catalog().life;
   network_.send(peer_of(to), {directory_group, DirectoryMessage{id_, std::move(body)}, life});
 }
 

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/host.h"
-#include "directory/packing.h"
+#include "directory/follower.h"
 #include "wire/message.h"
 
 namespace freezeframe::directory {
@@ -17,7 +17,8 @@ class DirectoryClient final : public Machine {
   // `nodes` are all of the cluster's, by id. The directory begins on the first three.
   DirectoryClient(Network& network, std::vector<NodeId> nodes, std::uint64_t seed);
 
-  // Fetches entries from whichever replica has them, until the writer has no more.
+  // Fetches entries, or a snapshot, from whichever replica has them, until the writer has no more
+  // and the catalogue has all that is wished for.
   void refresh(Now now);
 
   // Sends the writer a request. After a change, it refreshes too.
@@ -30,7 +31,7 @@ class DirectoryClient final : public Machine {
   Uptime fetching_until() const;
 
   // A replica has had more entries than this has fetched. So the catalogue may be of any age.
-  bool lacks_entries() const { return catalog_->version < offered_max_; }
+  bool lacks_entries() const { return catalog().version < offered_max_; }
 
   // That the answers to its latest question bear.
   RequestId id() const { return id_; }
@@ -49,31 +50,39 @@ class DirectoryClient final : public Machine {
   const std::optional<Error>& trouble() const { return trouble_; }
 
   // It changes only while `busy`.
-  const Catalog& catalog() const { return *catalog_; }
+  const Catalog& catalog() const { return follower_.catalog(); }
 
-  // From now on, keeps each entry that it fetches, as it is stored.
-  void keep_entries() {
-    if (!entries_) entries_.emplace();
-  }
-  const std::vector<SharedBytes>& entries() const { return entries_.value(); }
-
-  // Takes what it lacks of a log that was kept earlier. False if that is another directory's.
-  bool recall(std::span<const SharedBytes> log);
+  // These are as in a Follower. Call the first two before anything is fetched.
+  void go_by(std::shared_ptr<const Wishes> wishes) { follower_.go_by(std::move(wishes)); }
+  void keep(Follower::Keeps keeps) { follower_.keep(keeps); }
+  const KeptLog& kept() const { return follower_.kept(); }
+  bool recall(const KeptLog& log);
 
   // One that never changes.
-  CatalogPtr snapshot();
+  CatalogPtr snapshot() { return follower_.share(); }
 
   void on_message(Peer from, Message&& message, Now now) override;
   void on_disconnect(Peer peer, Now now) override;
   Uptime on_turn(Now now) override;
 
  private:
+  // A snapshot that is on its way. It may outlast a refresh.
+  struct Download {
+    NodeId from{};
+    AskSnapshot ask;  // For the next piece.
+    SnapshotLoader loader;
+    std::size_t asked_in_vain = 0;
+  };
+
   void begin(Now now);
   void on_entries(NodeId from, const Entries& entries, Now now);
-  void note_page(const Entries& entries, Now now);
+  void note_writer(NodeId from, const Entries& entries, Now now);
+  Result<> fetch_from(NodeId from, const Entries& entries, Now now);
+  Result<> take_piece(const SnapshotPiece& piece, Now now);
+  void pull(NodeId from, AskEntries ask, Now now);
+  void note_page(std::size_t size, Now now);
   bool is_final(Changed& answer, Now now);
   bool is_of_another_life(const Entries& entries) const;
-  Result<> take(const SharedBytes& stored);
   void give_up_on(NodeId replica, Now now);
   Nodes known_replicas() const;
   bool is_overdue(Now now) const;
@@ -83,13 +92,10 @@ class DirectoryClient final : public Machine {
   Network& network_;
   std::vector<NodeId> nodes_;
   std::mt19937_64 random_;
-  std::shared_ptr<Catalog> catalog_ = std::make_shared<Catalog>();
-  std::uint64_t first_checksum_ = 0;  // Of the entries that it has.
-  std::uint64_t last_checksum_ = 0;
-  EntryChains chains_;
-  bool takes_packed_ = true;
-  bool shared_ = false;
-  std::optional<std::vector<SharedBytes>> entries_;
+  Follower follower_;
+  std::optional<Download> download_;
+  std::size_t downloads_given_up_ = 0;  // In a row.
+  bool has_seen_snapshots_ = false;
   std::optional<Error> trouble_;
   std::optional<NodeId> writer_;
   Uptime unanswered_since_ = never;  // By the writer.

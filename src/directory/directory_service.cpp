@@ -7,15 +7,31 @@
 #include "base/overloaded.h"
 #include "directory/detour.h"
 #include "directory/editor.h"
+#include "directory/plain_pages.h"
 #include "directory/report_board.h"
+#include "directory/settled_replay.h"
+#include "directory/snapshot_server.h"
 #include "directory/timing.h"
 
 namespace freezeframe {
 
 class DirectoryService::Impl {
  public:
-  Impl(NodeId node, Network& network, Standing& replica, Store& store, std::uint64_t seed)
-      : node_(node), network_(network), replica_(replica), log_(replica, store), random_(seed) {}
+  // The node's thread serves live replicas too, so a page is well under a millisecond of its work.
+  explicit Impl(const Host& host)
+      : node_(host.node),
+        network_(host.network),
+        replica_(host.replica),
+        store_(host.store),
+        log_(host.replica, host.store, host.segment_bytes / 8),
+        plain_pages_(log_, host.segment_bytes / 8),
+        replay_(log_, {&host.disk, host.folder}, host.workers, host.segment_bytes / 8,
+                2 * host.segment_bytes),
+        snapshots_(host.workers, host.segment_bytes / 8,
+                   [this](Peer to, RequestId id, SnapshotPiece piece) {
+                     answers_.push_back({to, id, {.snapshot = std::move(piece)}});
+                   }),
+        random_(host.seed) {}
 
   void on_message(Peer from, DirectoryMessage&& message, Now now) {
     if (is_one_of<Changed, Entries, Reports>(message.body)) {
@@ -39,18 +55,65 @@ class DirectoryService::Impl {
 
   Uptime on_turn(Now now) {
     editors_network_.on_turn(now.steady);
-    Uptime next = log_.follow(now);
+    send_answers(now);
+    if (!replay_.start(replica_.current() != nullptr)) return never;
+    Uptime next = follow(now);
+    next = std::min(next, write(now));
+    if (!editor_ && !replay_.latest().has_failed && replay_.latest().catalog.version < log_.size())
+      next = now.steady;
+    const bool is_awaited = snapshots_.awaits_more_than(replay_.settled()->catalog.version);
+    next = std::min(next,
+                    replay_.on_turn(is_awaited, store_.room() == Store::Room::plenty, now.steady));
+    next = std::min(next, snapshots_.on_turn(replay_.settled(), now.steady));
+    return plain_pages_.on_turn() || !answers_.empty() ? now.steady : next;
+  }
+
+  // A writer that was paused may have been replaced, and must not call its entries the newest.
+  bool is_writer(Now now) const {
+    return editor_ && editor_->in_charge() &&
+           now.steady < followed_at_ + directory::timing::writer_lost_after;
+  }
+
+  directory::EntryLog& log() { return log_; }
+  const directory::SettledReplay& replay() const { return replay_; }
+
+  Nodes nodes_unless_forced(GroupId group) const {
+    const Config* config = replica_.current();
+    const Stream* stream = config != nullptr ? config->find(log_.stream()) : nullptr;
+    if (!editor_ || stream == nullptr || stream->closed) return {};
+    return editor_->nodes_unless_forced(group);
+  }
+
+  std::vector<std::string> troubles(Now now) const {
+    return is_writer(now) ? editor_->troubles(now) : std::vector<std::string>();
+  }
+
+ private:
+  struct Answer {
+    Peer to{};
+    RequestId id{};
+    Entries entries;
+  };
+
+  Uptime follow(Now now) {
+    const Uptime next = log_.follow(now);
     if (std::exchange(restarts_seen_, log_.restarts()) != log_.restarts()) {
       editor_.reset();
-      replay_ = {};
+      replay_.drop_all();
+      snapshots_.clear();
+      answers_.clear();
     }
-    if (!editor_) replay_.take_some(log_.entries());
-    if (!editor_ && !replay_.has_failed && replay_.catalog.version < log_.entries().size())
-      next = now.steady;
+    if (!editor_) replay_.latest().take_some(log_);
+    const std::uint64_t version = replay_.latest().catalog.version;
+    if (std::exchange(version_seen_, version) != version) snapshots_.note_progress();
+    return next;
+  }
+
+  Uptime write(Now now) {
     const Config* config = replica_.current();
     if (config == nullptr || !contains(config->replicas(), node_)) {
       step_down();
-      return next;
+      return never;
     }
     if (editor_ &&
         (editor_->deposed() || now.steady >= followed_at_ + directory::timing::give_way_after)) {
@@ -66,37 +129,16 @@ class DirectoryService::Impl {
       patience_ = std::min(2 * patience_, directory::timing::stuck_after_max);
     }
     if (!editor_) {
-      if (!replica_.verified() || replica_.row() == nullptr) return next;
-      if (const Uptime turn = turn_to_write(*config, now); now.steady < turn) {
-        return std::min(next, turn);
-      }
-      editor_.emplace(node_, editors_network_, log_, replay_, config->replicas(), random_());
+      if (!replica_.verified() || replica_.row() == nullptr) return never;
+      if (const Uptime turn = turn_to_write(*config, now); now.steady < turn) return turn;
+      editor_.emplace(node_, editors_network_, log_, replay_.latest(), config->replicas(),
+                      random_());
       writer_.reset();
       followed_at_ = unstuck_at_ = now.steady;
     }
-    return std::min({next, editor_->on_turn(now), send_heartbeat(*config, now)});
+    return std::min({editor_->on_turn(now), send_heartbeat(*config, now)});
   }
 
-  // A writer that was paused may have been replaced, and must not call its entries the newest.
-  bool is_writer(Now now) const {
-    return editor_ && editor_->in_charge() &&
-           now.steady < followed_at_ + directory::timing::writer_lost_after;
-  }
-
-  const std::vector<SharedBytes>& entries() const { return log_.entries(); }
-
-  Nodes nodes_unless_forced(GroupId group) const {
-    const Config* config = replica_.current();
-    const Stream* stream = config != nullptr ? config->find(log_.stream()) : nullptr;
-    if (!editor_ || stream == nullptr || stream->closed) return {};
-    return editor_->nodes_unless_forced(group);
-  }
-
-  std::vector<std::string> troubles(Now now) const {
-    return is_writer(now) ? editor_->troubles(now) : std::vector<std::string>();
-  }
-
- private:
   static bool is_for_the_writer(const DirectoryMessage& message) {
     // A copy that has lain in a cut link must not find its way, unless it could be withdrawn.
     if (const auto* change = std::get_if<AskChange>(&message.body))
@@ -108,7 +150,7 @@ class DirectoryService::Impl {
   void step_down() {
     const bool may_be_ahead = editor_ && !editor_->is_settled();
     editor_.reset();
-    if (may_be_ahead) replay_ = {};
+    if (may_be_ahead) replay_.drop_unsettled();
   }
 
   bool hears_writer(Now now) const {
@@ -147,16 +189,42 @@ class DirectoryService::Impl {
     if (editor_) editor_->submit(from, id, std::move(request));
   }
 
-  void on(Peer from, RequestId id, const AskEntries& request, Now now) {
-    Entries answer{.version = log_.entries().size(), .from_writer = is_writer(now)};
-    answer.first = log_.checksum_of(1);
-    if (request.after) {
-      answer.last_skipped = log_.checksum_of(*request.after);
-      answer.after = *request.after;
-      answer.entries =
-          request.takes_packed ? log_.page(answer.after) : log_.plain_page(answer.after);
+  // A client that holds only some sensors needs every replica to have snapshots.
+  bool has_snapshots() const {
+    const Config* config = replica_.current();
+    return config != nullptr && config->level >= FeatureLevel::release_0_10 && log_.size() > 0 &&
+           !replay_.latest().has_failed;
+  }
+
+  // An answer may have waited for a job, and only now is it known whether this is still the writer.
+  void send_answers(Now now) {
+    for (auto& [to, id, answer] : answers_) {
+      answer.version = log_.size();
+      answer.from_writer = is_writer(now);
+      if (log_.size() > 0) answer.first = log_.trace().first_checksum;
+      if (has_snapshots()) answer.weight = log_.trace().weight;
+      send(to, id, std::move(answer));
     }
-    send(from, id, std::move(answer));
+    answers_.clear();
+  }
+
+  void on(Peer from, RequestId id, AskEntries& request, Now now) {
+    if (request.snapshot && has_snapshots())
+      return snapshots_.on_ask(from, id, std::move(*request.snapshot), log_.size(), now.steady);
+    if (!request.after) return answers_.push_back({from, id});
+    const auto send_page = [this, from, id,
+                            after = *request.after](directory::EntryLog::Page page) {
+      answers_.push_back({from,
+                          id,
+                          {.after = after,
+                           .entries = std::move(page.entries),
+                           .last_skipped = page.last_skipped}});
+    };
+    if (!request.takes_packed && *request.after < log_.size())
+      return plain_pages_.ask(*request.after, send_page);
+    log_.read(*request.after, [send_page](std::optional<directory::EntryLog::Page> page) {
+      if (page) send_page(std::move(*page));
+    });
   }
 
   void on(Peer from, RequestId id, PutReport& request, Now now) {
@@ -214,11 +282,16 @@ class DirectoryService::Impl {
   NodeId node_;
   Network& network_;
   Standing& replica_;
+  Store& store_;
   directory::DetouringNetwork editors_network_{network_};
   directory::Detour detour_{network_};
   directory::EntryLog log_;
+  directory::PlainPages plain_pages_;
   std::uint64_t restarts_seen_ = 0;
-  directory::Replay replay_;
+  std::uint64_t version_seen_ = 0;
+  directory::SettledReplay replay_;
+  directory::SnapshotServer snapshots_;
+  std::vector<Answer> answers_;  // To each AskEntries.
   std::mt19937_64 random_;
   directory::ReportBoard board_;
 
@@ -233,9 +306,7 @@ class DirectoryService::Impl {
   Duration patience_ = directory::timing::give_way_after;
 };
 
-DirectoryService::DirectoryService(NodeId node, Network& network, Standing& replica, Store& store,
-                                   std::uint64_t seed)
-    : impl_(std::make_unique<Impl>(node, network, replica, store, seed)) {}
+DirectoryService::DirectoryService(const Host& host) : impl_(std::make_unique<Impl>(host)) {}
 
 DirectoryService::~DirectoryService() = default;
 
@@ -250,7 +321,14 @@ void DirectoryService::on_group_message(NodeId from, GroupId group, const GroupM
 
 void DirectoryService::on_disconnect(Peer peer, Now now) { impl_->on_disconnect(peer, now); }
 
-const std::vector<SharedBytes>& DirectoryService::entries() const { return impl_->entries(); }
+directory::EntryLog& DirectoryService::log() { return impl_->log(); }
+
+bool DirectoryService::has_had_a_tier() const { return impl_->replay().latest().has_had_a_tier; }
+
+CatalogPtr DirectoryService::settled_catalog() const {
+  const directory::ReplayPtr& settled = impl_->replay().settled();
+  return {settled, &settled->catalog};
+}
 
 bool DirectoryService::is_writer(Now now) const { return impl_->is_writer(now); }
 

@@ -10,12 +10,28 @@
 
 namespace freezeframe {
 
+namespace directory {
+class EntryLog;
+}
+
 // Every replica serves the entries that it has delivered. One of them is also the writer: it owns
 // the group's one slot, orders changes, and keeps the other groups as the catalogue says.
 class DirectoryService {
  public:
-  DirectoryService(NodeId node, Network& network, Standing& replica, Store& store,
-                   std::uint64_t seed);
+  struct Host {
+    NodeId node{};
+    Network& network;
+    Standing& replica;
+    Store& store;
+    Disk& disk;
+    std::string folder;  // The replica's. The snapshot in it is opened at once, which blocks.
+    Workers& workers;
+    // Of the store's log. The sizes of pages and pieces, and the log between snapshots, follow it.
+    std::size_t segment_bytes = 0;
+    std::uint64_t seed = 0;
+  };
+
+  explicit DirectoryService(const Host& host);
   ~DirectoryService();
 
   void on_message(Peer from, DirectoryMessage&& message, Now now);
@@ -27,8 +43,13 @@ class DirectoryService {
   void on_disconnect(Peer peer, Now now);
   Uptime on_turn(Now now);
 
-  // Those that this replica knows to be delivered, as they are stored. They only ever grow.
-  const std::vector<SharedBytes>& entries() const;
+  // The entries that this replica knows to be delivered.
+  directory::EntryLog& log();
+  bool has_had_a_tier() const;
+
+  // By delivered entries alone. It is up to date in all that concerns triggers.
+  CatalogPtr settled_catalog() const;
+
   bool is_writer(Now now) const;
 
   // I9. The nodes that the group is on or is moving to. Empty if it has ever been forced, or unless

@@ -4,7 +4,9 @@
 
 #include "base/fail.h"
 #include "base/overloaded.h"
+#include "directory/dataset_index.h"
 #include "directory/labels.h"
+#include "directory/scope.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -17,9 +19,14 @@ Result<Dataset*> dataset_to_edit(Catalog& catalog, const std::string& name) {
   return &found->second;
 }
 
+void tally(const SensorFacts& facts, Dataset& dataset) {
+  if (facts.retired) return;
+  dataset.loads[facts.group] += facts.timing.load();
+  ++dataset.in_service[facts.group];
+}
+
 void set_facts(Dataset& dataset, Sensor& sensor, const SensorFacts& facts) {
-  if (std::exchange(sensor.name, facts.name) != facts.name)
-    dataset.names.add(dataset.sensors, sensor.id);
+  sensor.name = facts.name;
   sensor.tags = facts.tags;
   sensor.timing = facts.timing;
   sensor.group = facts.group;
@@ -27,7 +34,15 @@ void set_facts(Dataset& dataset, Sensor& sensor, const SensorFacts& facts) {
   sensor.installation = facts.installation;
   sensor.pictured_until = facts.pictured_until;
   std::ranges::copy(facts.new_recordings, std::back_inserter(sensor.recordings));
-  if (!sensor.retired) dataset.loads[sensor.group] += sensor.timing.load();
+  index_sensor(dataset, sensor);
+}
+
+bool is_in_scope(const Dataset& dataset, SensorId id, const SensorFacts& facts) {
+  if (dataset.is_whole() || dataset.scope->takes(id, facts)) return true;
+  if (!facts.named_after) return false;
+  SensorFacts before = facts;
+  before.name = name_until_reused(facts.name, id);
+  return dataset.scope->takes(id, before);
 }
 
 Result<> apply_edit(const PutNodes& edit, Catalog& catalog) {
@@ -88,7 +103,9 @@ Result<> apply_edit(const PutDataset& edit, Catalog& catalog) {
   if (dataset.retention)
     dataset.least_retention = std::min(dataset.least_retention, *dataset.retention);
   if (dataset.state == Dataset::State::finished) dataset.imports.clear();
-  for (const Firing& firing : edit.new_firings) dataset.firings.push_back(firing);
+  for (const Firing& firing : edit.new_firings) {
+    if (dataset.is_whole()) dataset.firings.push_back(firing);
+  }
   if (edit.labels_known) note_fixed(dataset, *edit.labels_known);
   return {};
 }
@@ -163,7 +180,10 @@ Result<> apply_edit(const AddSensors& edit, Catalog& catalog) {
       std::make_shared<const Schema>(Schema{edit.channels, layout_of(edit.channels)});
   for (const SensorFacts& facts : edit.sensors) {
     const auto id = static_cast<SensorId>(dataset.sensors.size());
-    set_facts(dataset, dataset.sensors.push_back({.id = id, .schema = schema}), facts);
+    tally(facts, dataset);
+    dataset.sensors.grow_to(raw(id) + 1UL);
+    if (!is_in_scope(dataset, id, facts)) continue;
+    set_facts(dataset, dataset.sensors.put(raw(id), {.id = id, .schema = schema}), facts);
     if (facts.named_after) note_reused_name(dataset, id, *facts.named_after);
   }
   return {};
@@ -171,13 +191,18 @@ Result<> apply_edit(const AddSensors& edit, Catalog& catalog) {
 
 Result<> apply_edit(const PutSensor& edit, Catalog& catalog) {
   Dataset& dataset = *TRY(dataset_to_edit(catalog, edit.dataset));
-  if (dataset.find(edit.id) == nullptr) {
+  if (raw(edit.id) >= dataset.sensors.size()) {
     return fail(ErrorCode::damaged, "an edit names the unknown sensor {}", raw(edit.id));
   }
+  if (dataset.find(edit.id) == nullptr) return {};
   if (edit.timing) note_change(dataset, edit.id, *edit.timing);
   if (edit.moved_after) note_lost_change_of_class(dataset, edit.id, *edit.moved_after);
   Sensor& sensor = dataset.sensors.edit(raw(edit.id));
-  if (!sensor.retired) dataset.loads[sensor.group] -= sensor.timing.load();
+  if (!sensor.retired) {
+    dataset.loads[sensor.group] -= sensor.timing.load();
+    --dataset.in_service[sensor.group];
+  }
+  tally(edit.facts, dataset);
   if (sensor.group != edit.facts.group) sensor.former_groups.push_back(sensor.group);
   set_facts(dataset, sensor, edit.facts);
   return {};
@@ -185,6 +210,7 @@ Result<> apply_edit(const PutSensor& edit, Catalog& catalog) {
 
 Result<> apply_edit(const NoteImports& edit, Catalog& catalog) {
   Dataset& dataset = *TRY(dataset_to_edit(catalog, edit.dataset));
+  if (!dataset.is_whole()) return {};
   for (const ImportedRows& rows : edit.imports) {
     std::vector<ImportedRows>& noted = dataset.imports[rows.sensor];
     const auto same = std::ranges::find_if(
@@ -216,6 +242,19 @@ std::string dataset_in(const Edit& edit) {
                              }
                            }};
   return std::visit(name_it, edit);
+}
+
+// An edit does not say what it changes, so any may change the counts.
+bool needs_another_sensor(const Entry& entry, const Catalog& catalog, bool counts) {
+  return std::ranges::any_of(entry.edits, [&](const Edit& edit) {
+    const auto* put = std::get_if<PutSensor>(&edit);
+    const Dataset* dataset = put != nullptr ? catalog.find(put->dataset) : nullptr;
+    if (dataset == nullptr || dataset->is_whole() || dataset->find(put->id) != nullptr)
+      return false;
+    const bool changes_class = put->moved_after || (put->timing && put->timing->changes_class);
+    return counts || dataset->scope->takes(put->id, put->facts) ||
+           (changes_class && dataset->scope->takes_class_movers());
+  });
 }
 
 // A life is the random id of the request that began it, which every release has logged.

@@ -97,4 +97,8 @@ struct Entry {
 // Safe on any entry. One that the writer did not make may fail part-way.
 Result<> apply_entry(const Entry& entry, Catalog& catalog);
 
+// Whether a sensor that the catalogue does not hold comes into its scope by this entry, or might
+// change its `counts`. The entry must then not be applied to it.
+bool needs_another_sensor(const Entry& entry, const Catalog& catalog, bool counts);
+
 }  // namespace freezeframe::directory

@@ -50,12 +50,12 @@ bool Editor::deposed() const {
 }
 
 bool Editor::is_settled() const {
-  return writer_.unacked().empty() && catalog_.version <= log_.entries().size();
+  return writer_.unacked().empty() && catalog_.version <= log_.size();
 }
 
 Nodes Editor::nodes_unless_forced(GroupId group) const {
   const Group* found = catalog_.find(group);
-  if (!in_charge() || catalog_.version < log_.entries().size() || found == nullptr ||
+  if (!in_charge() || catalog_.version < log_.size() || found == nullptr ||
       catalog_.forced.contains(group)) {
     return {};
   }
@@ -90,8 +90,8 @@ void Editor::on_group_message(NodeId from, GroupId group, const GroupMessage& me
 Uptime Editor::on_turn(Now now) {
   if (!in_charge()) return writer_.on_turn(now);
   Uptime next = never;
-  if (catalog_.version < log_.entries().size()) {
-    replay_.take_some(log_.entries());
+  if (catalog_.version < log_.size()) {
+    replay_.take_some(log_);
     CHECK(!replay_.has_failed, "the directory's own log replays");
     next = now.steady;
   } else if (!std::exchange(has_recalled_, true)) {
@@ -120,7 +120,7 @@ Uptime Editor::on_turn(Now now) {
 std::deque<Editor::Request>::iterator Editor::next_request(Now now) {
   return std::ranges::find_if(requests_, [&](Request& request) {
     const Change& change = request.asked.change;
-    if (replay_.served.contains(request.id) || request.asked.withdrawn == true ||
+    if (replay_.trace_of(request.id) != Changed::Trace::none || request.asked.withdrawn == true ||
         (may_give_ids(change) && !awaits_a_name(catalog_, change) && !request.silent_group()))
       return true;
     request.waits_until = std::min(request.waits_until, now.steady + timing::groups_awaited);
@@ -163,7 +163,7 @@ Result<> Editor::may_give_ids(const Change& change) const {
 bool Editor::serve(Request& request, Now now) {
   const std::uint64_t batch = writer_.sent().count + 1;
   Result<> outcome;
-  if (replay_.served.contains(request.id)) {
+  if (replay_.trace_of(request.id) != Changed::Trace::none) {
     RARE_PATH("directory: a change is asked for again");
   } else if (request.asked.withdrawn == true) {
     outcome = write({.request = request.id}, now);
@@ -173,10 +173,9 @@ bool Editor::serve(Request& request, Now now) {
     if (!has_waited && !request.tied.empty()) return false;
   }
   if (writer_.sent().count < batch) writer_.send(writer_.sent().seal, {}, now);
-  const auto served = replay_.served.find(request.id);
   replies_.push_back({batch, request.from, request.id,
                       outcome ? std::nullopt : std::optional(outcome.error()),
-                      served != replay_.served.end() ? served->second : Changed::Trace::none});
+                      replay_.trace_of(request.id)});
   return true;
 }
 
@@ -235,6 +234,7 @@ Result<> Editor::make_change(Request& request, Now now) {
   if (const auto* registration = std::get_if<RegisterSensors>(&change)) {
     const Dataset& dataset = *catalog_.find(registration->dataset);
     TRY(check_ids_are_new(dataset, entry.edits, reconciler_.losses().sensors_shown(dataset)));
+    TRY(check_room_for_sensors(dataset, entry.edits, writer_.config()->level));
   }
   if (!is_one_of<RestoreEntry>(change)) {
     TRY(check_tied_groups(request, entry.edits));
@@ -268,6 +268,7 @@ Result<> Editor::write(const Entry& entry, Now now) {
   CHECK(replay_.take(entry), "a decided edit applies");
   if (writer_.config()->level >= FeatureLevel::release_0_9)
     content.edits = replay_.chains.pack(entry, std::move(content.edits));
+  replay_.trace.add(content.edits);
   writer_.send(writer_.sent().seal, content, now);
   reconciler_.notice(entry, catalog_);
   return {};
@@ -278,7 +279,7 @@ void Editor::answer_acked() {
     log_.take(*batch);
     if (replies_.empty() || replies_.front().batch != batch->number) continue;
     const Reply& reply = replies_.front();
-    const Changed changed{reply.error, log_.entries().size(), reply.trace};
+    const Changed changed{reply.error, log_.size(), reply.trace};
     network_.send(reply.to, {directory_group, DirectoryMessage{reply.id, changed}});
     replies_.pop_front();
   }

@@ -1,10 +1,12 @@
 #include "directory/labels.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/map.hpp>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "base/fail.h"
+#include "directory/dataset_index.h"
 #include "wire/name_mark.h"
 
 namespace freezeframe::directory {
@@ -23,8 +25,8 @@ using HeldUntil = std::unordered_map<std::string_view, Instant>;
 // Two groups fix their changes apart, and yet no name may pass to one sensor before it has left
 // another.
 Result<> find_last_held(const Dataset& dataset, HeldUntil& names, std::optional<SensorId> taker) {
-  if (names.empty()) return {};
-  for (const LabelChange& change : dataset.label_changes) {
+  for (const std::size_t place : changes_of_bearers(dataset, boost::adaptors::keys(names))) {
+    const LabelChange& change = dataset.label_changes[place];
     const std::string& name = change.before.name;
     const auto until = names.find(name);
     if (until == names.end() || change.sensor == taker) continue;
@@ -47,11 +49,6 @@ Result<Instant> last_held(const Dataset& dataset, const std::string& name, Senso
 
 bool is_known(const Dataset& dataset, const LabelChange& change, const LabelsKnown& known) {
   return change.version <= known.version && dataset.find(change.sensor)->home() == known.group;
-}
-
-void fix(Dataset& dataset, LabelChange& change, Instant after) {
-  change.after = after;
-  dataset.labels_changed = std::max(dataset.labels_changed, after);
 }
 
 void announce_to(GroupId group, DatasetHead& head) {
@@ -89,8 +86,8 @@ std::vector<FormerHolder> former_holders(const Catalog& catalog, const Edits& ed
     }
   }
   std::vector<FormerHolder> holders;
-  if (takers.empty()) return holders;
-  for (const LabelChange& change : dataset->label_changes) {
+  for (const std::size_t place : changes_of_bearers(*dataset, boost::adaptors::keys(takers))) {
+    const LabelChange& change = dataset->label_changes[place];
     const auto taker = takers.find(change.before.name);
     if (taker != takers.end() && taker->second != change.sensor)
       holders.push_back({dataset->find(change.sensor), mark_of_name(change.before.name)});
@@ -250,7 +247,8 @@ Result<> check_names_stand(const Dataset& dataset, const RegisterSensors& change
   if (!change.names_version || *change.names_version >= dataset.settings_version) return {};
   std::unordered_set<std::string_view> names;
   for (const SensorSpec& spec : change.sensors) names.insert(spec.name);
-  for (const LabelChange& each : dataset.label_changes) {
+  for (const std::size_t place : changes_of_bearers(dataset, names)) {
+    const LabelChange& each = dataset.label_changes[place];
     if (each.version <= *change.names_version) continue;
     const std::string& was = each.before.name;
     const std::string& is = dataset.find(each.sensor)->name;
@@ -279,11 +277,14 @@ Result<> date_reused_names(const Dataset& dataset, Edits& edits) {
   return {};
 }
 
+std::string name_until_reused(const std::string& name, SensorId sensor) {
+  return fmt::format("{}~id{}", name, raw(sensor));
+}
+
 void note_reused_name(Dataset& dataset, SensorId sensor, Instant after) {
   Labels before = labels_in(facts_of(*dataset.find(sensor)));
-  before.name += fmt::format("~id{}", raw(sensor));
-  fix(dataset, dataset.label_changes.push_back({sensor, std::move(before), 0, after, after}),
-      after);
+  before.name = name_until_reused(before.name, sensor);
+  add_change(dataset, {sensor, std::move(before), 0, after, after, after});
 }
 
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica,
@@ -312,19 +313,17 @@ std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const Repl
 }
 
 void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing) {
-  LabelChange& change =
-      dataset.label_changes.push_back({sensor, labels_in(facts_of(*dataset.find(sensor))),
-                                       timing.version, timing.asked_at, timing.not_before});
+  LabelChange change{sensor, labels_in(facts_of(*dataset.find(sensor))), timing.version,
+                     timing.asked_at, timing.not_before};
   if (timing.changes_class) change.former_class = dataset.class_of(dataset.find(sensor)->group);
-  if (dataset.archive) return fix(dataset, change, end_of_time);
-  dataset.unfixed_changes.push_back(dataset.label_changes.size() - 1);
+  if (dataset.archive) change.after = end_of_time;
+  add_change(dataset, std::move(change));
 }
 
 void note_lost_change_of_class(Dataset& dataset, SensorId sensor, Instant after) {
   const Sensor& moved = *dataset.find(sensor);
-  LabelChange change{sensor, labels_in(facts_of(moved)), 0, after, after};
-  change.former_class = dataset.class_of(moved.group);
-  fix(dataset, dataset.label_changes.push_back(std::move(change)), after);
+  add_change(dataset, {sensor, labels_in(facts_of(moved)), 0, after, after, after,
+                       std::string(dataset.class_of(moved.group))});
 }
 
 // The bound may lie well before the request. The change does not reach back so far, unless the
@@ -333,8 +332,9 @@ void note_fixed(Dataset& dataset, const LabelsKnown& known) {
   std::erase_if(dataset.unfixed_changes, [&](std::size_t place) {
     if (!is_known(dataset, dataset.label_changes[place], known)) return false;
     LabelChange& change = dataset.label_changes.edit(place);
-    fix(dataset, change,
-        std::max({known.bound, change.not_before, std::min(change.asked_at, known.clock)}));
+    change.after =
+        std::max({known.bound, change.not_before, std::min(change.asked_at, known.clock)});
+    dataset.labels_changed = std::max(dataset.labels_changed, *change.after);
     return true;
   });
 }

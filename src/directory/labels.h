@@ -43,6 +43,7 @@ std::set<GroupId> groups_tied_by(const Catalog& catalog, const Edits& edits);
 void note_change(Dataset& dataset, SensorId sensor, const LabelTiming& timing);
 void note_lost_change_of_class(Dataset& dataset, SensorId sensor, Instant after);
 void note_fixed(Dataset& dataset, const LabelsKnown& known);
-void note_reused_name(Dataset& dataset, SensorId sensor, Instant after);  // Till then, `NAME~ID`.
+void note_reused_name(Dataset& dataset, SensorId sensor, Instant after);
+std::string name_until_reused(const std::string& name, SensorId sensor);
 
 }  // namespace freezeframe::directory

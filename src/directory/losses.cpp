@@ -49,7 +49,7 @@ void Losses::on_entry(const Entry& entry) {
     const auto* put = std::get_if<PutDataset>(&edit);
     if (put == nullptr || put->head.groups.empty()) continue;
     const Settings settings = settings_for(put->head, put->head.groups.back());
-    issued_[checksum_of(put->head.name, settings)] = settings.version;
+    issued_.put(checksum_of(put->head.name, settings), settings.version);
   }
 }
 
@@ -137,8 +137,7 @@ Edits Losses::take_back_group(const Catalog& catalog, const Dataset& dataset) co
 
 // A version alone does not show it, since those that were lost are given out again.
 bool Losses::was_issued(const std::string& dataset, const Settings& settings) const {
-  const auto found = issued_.find(checksum_of(dataset, settings));
-  return found != issued_.end() && found->second >= settings.version;
+  return issued_.find(checksum_of(dataset, settings)) >= settings.version;
 }
 
 std::optional<DatasetHead> Losses::take_back_settings(const DatasetHead& dataset,

@@ -4,6 +4,7 @@
 
 #include "directory/edit.h"
 #include "directory/health.h"
+#include "directory/number_map.h"
 
 namespace freezeframe::directory {
 
@@ -16,6 +17,9 @@ class Losses {
   void on_stray(GroupId group, const ReplicaStatus& status);
   // In place of the entries that `earlier` was given.
   void recall(const Losses& earlier) { issued_ = earlier.issued_; }
+  // All that it has of the entries.
+  const NumberMap& issued() const { return issued_; }
+  NumberMap& issued() { return issued_; }
 
   // Whatever a group has agreed on, one of any majority shows.
   bool has_heard(GroupId group) const;
@@ -55,7 +59,7 @@ class Losses {
   std::map<GroupId, Shown> shown_;
   std::map<GroupId, Stray> strays_;
   // By a checksum of a dataset's name, retention and holds: the last version that had them.
-  std::map<std::uint64_t, std::uint64_t> issued_;
+  NumberMap issued_;
 };
 
 // I8. The dataset with the spans that these replicas have given up, if it lacks any. Clients go by

@@ -1,6 +1,8 @@
 #include "directory/origins.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/finder.hpp>
+#include <boost/algorithm/string/iter_find.hpp>
 #include <charconv>
 #include <map>
 #include <set>
@@ -55,6 +57,40 @@ std::multimap<SensorId, SensorId> links_in(const Dataset& dataset) {
 }
 
 }  // namespace
+
+std::vector<std::string> sharers_in(const std::vector<Tag>& tags) {
+  std::vector<std::string> sharers;
+  const std::string_view list = value_of(tags, sharers_tag);
+  if (!list.empty()) boost::iter_split(sharers, list, boost::first_finder(sharers_separator));
+  return sharers;
+}
+
+bool tells_of_a_device(const std::vector<Tag>& tags) {
+  return !origin_of(tags).empty() || std::ranges::any_of(tags, [](const Tag& tag) {
+    return tag.key == gateway_tag || tag.key == follows_tag || tag.key == beside_tag;
+  });
+}
+
+std::vector<SensorId> mentioned_in(const std::vector<Tag>& tags) {
+  std::vector<SensorId> ids = ids_in(value_of(tags, follows_tag));
+  std::ranges::copy(ids_in(value_of(tags, beside_tag)), std::back_inserter(ids));
+  return ids;
+}
+
+std::vector<std::string> words_of(const std::string& name, const std::vector<Tag>& tags,
+                                  const Installation& installation) {
+  if (!tells_of_a_device(tags)) return {};
+  std::vector<std::string> words = sharers_in(tags);
+  words.push_back(installation.station);
+  for (const std::string_view word :
+       {unnumbered(name), origin_of(tags), value_of(tags, gateway_tag)}) {
+    if (!word.empty()) words.emplace_back(word);
+  }
+  std::ranges::transform(mentioned_in(tags), std::back_inserter(words), word_for);
+  return words;
+}
+
+std::string word_for(SensorId mentioned) { return std::to_string(raw(mentioned)) + '#'; }
 
 bool is_of_bus(std::string_view label) {
   return label.starts_with("sv://") || label.starts_with("goose://");

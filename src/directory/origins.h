@@ -24,6 +24,28 @@ constexpr std::string_view follows_tag = "follows_sensor";
 // both at once. The later of two such sensors follows none after all.
 constexpr std::string_view beside_tag = "beside_sensors";
 
+// The other gateways whose frames were seen to be a sensor's, latest first.
+constexpr std::string_view sharers_tag = "also_heard_by";
+constexpr std::string_view sharers_separator = ", ";
+std::vector<std::string> sharers_in(const std::vector<Tag>& tags);
+
+// Whether it has an origin or a gateway, or mentions another sensor.
+bool tells_of_a_device(const std::vector<Tag>& tags);
+
+// Without the "~2" of a later sensor of its PMU.
+inline std::string_view unnumbered(std::string_view name) {
+  return name.substr(0, name.rfind('~'));
+}
+
+// The sensors that it follows, or is beside.
+std::vector<SensorId> mentioned_in(const std::vector<Tag>& tags);
+
+// By which a gateway seeks the sensors that may concern it: the station, the unnumbered name, the
+// origin, each gateway, and a word for each sensor that is mentioned. None, if it is no device's.
+std::vector<std::string> words_of(const std::string& name, const std::vector<Tag>& tags,
+                                  const Installation& installation);
+std::string word_for(SensorId mentioned);
+
 // Whether that label is of a tap, or of a stream that one hears.
 bool is_of_bus(std::string_view label);
 

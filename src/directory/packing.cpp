@@ -3,6 +3,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -29,13 +30,13 @@ struct Packed {
   SharedBytes frame;  // Of zstd, with the chain's last plain entry as its prefix.
 };
 
-bool is_packed(const SharedBytes& stored) {
-  return codec::Reader(stored.span()).next<std::uint32_t>() == packed_mark;
+bool is_packed(ByteSpan stored) {
+  return codec::Reader(stored).next<std::uint32_t>() == packed_mark;
 }
 
-std::optional<Packed> packed_in(const SharedBytes& stored) {
+std::optional<Packed> packed_in(ByteSpan stored) {
   if (!is_packed(stored)) return std::nullopt;
-  Result<Packed> packed = deserialize<Packed>(stored.span().subspan(sizeof packed_mark));
+  Result<Packed> packed = deserialize<Packed>(stored.subspan(sizeof packed_mark));
   return packed ? std::optional(std::move(*packed)) : std::nullopt;
 }
 
@@ -63,10 +64,10 @@ Bytes EntryChains::pack(const Entry& entry, Bytes plain) {
   const std::optional<GroupId> chain = chain_of(entry);
   // Bytes that do not shrink grow a little, and must still fit in a batch.
   if (!chain || plain.size() > batch_size_max / 10 * 9) return plain;
-  Last& last = last_[*chain];
-  const bool goes_on = !last.plain.empty() && last.depth < depth_max;
+  Last& end = last[*chain];
+  const bool goes_on = !end.plain.empty() && end.depth < depth_max;
   ZSTD_CCtx* context = context_of_this_thread<ZSTD_createCCtx, ZSTD_freeCCtx>();
-  const ByteSpan prefix = goes_on ? last.plain.span() : ByteSpan();
+  const ByteSpan prefix = goes_on ? end.plain.span() : ByteSpan();
   Bytes frame(ZSTD_compressBound(plain.size()));
   // This context is shared, and a prefix is for one frame.
   ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
@@ -75,22 +76,22 @@ Bytes EntryChains::pack(const Entry& entry, Bytes plain) {
       ZSTD_compress2(context, frame.data(), frame.size(), plain.data(), plain.size());
   CHECK(ZSTD_isError(size) == 0, "an entry packs within zstd's bound");
   frame.resize(size);
-  const Packed packed{*chain, static_cast<std::uint8_t>(goes_on ? last.depth + 1 : 0),
+  const Packed packed{*chain, static_cast<std::uint8_t>(goes_on ? end.depth + 1 : 0),
                       static_cast<std::uint32_t>(plain.size()), checksum(plain),
                       SharedBytes(std::move(frame))};
-  last = {SharedBytes(std::move(plain)), packed.depth};
+  end = {SharedBytes(std::move(plain)), packed.depth};
   Bytes stored = serialize(packed_mark);
   codec::Writer(stored).put(packed);
   return stored;
 }
 
 Result<SharedBytes> EntryChains::unpack(const SharedBytes& stored) {
-  if (!is_packed(stored)) return stored;
+  if (!is_packed(stored.span())) return stored;
   const auto damaged = [] { return fail(ErrorCode::damaged, "a packed entry is damaged"); };
-  const std::optional<Packed> packed = packed_in(stored);
+  const std::optional<Packed> packed = packed_in(stored.span());
   if (!packed || packed->size > batch_size_max) return damaged();
-  Last& last = last_[packed->chain];
-  const ByteSpan prefix = packed->depth != 0 ? last.plain.span() : ByteSpan();
+  Last& end = last[packed->chain];
+  const ByteSpan prefix = packed->depth != 0 ? end.plain.span() : ByteSpan();
   Bytes plain(packed->size);
   ZSTD_DCtx* context = context_of_this_thread<ZSTD_createDCtx, ZSTD_freeDCtx>();
   ZSTD_DCtx_reset(context, ZSTD_reset_session_and_parameters);
@@ -98,26 +99,41 @@ Result<SharedBytes> EntryChains::unpack(const SharedBytes& stored) {
   const std::size_t size = ZSTD_decompressDCtx(context, plain.data(), plain.size(),
                                                packed->frame.span().data(), packed->frame.size());
   if (size != plain.size() || checksum(plain) != packed->checksum) return damaged();
-  last = {SharedBytes(std::move(plain)), packed->depth};
-  return last.plain;
+  end = {SharedBytes(std::move(plain)), packed->depth};
+  return end.plain;
 }
 
-Result<SharedBytes> EntryChains::unpack_at(std::span<const SharedBytes> log, std::size_t place) {
-  const std::optional<Packed> wanted = packed_in(log[place]);
-  if (!wanted || last_.contains(wanted->chain)) return unpack(log[place]);
-  std::vector<std::size_t> earlier;
-  for (std::size_t before = place; before-- > 0 && earlier.size() < wanted->depth;) {
-    if (const std::optional<Packed> packed = packed_in(log[before]);
-        packed && packed->chain == wanted->chain)
-      earlier.push_back(before);
+Unpacking::Unpacking(std::vector<SharedBytes> stored, std::size_t bytes_max) {
+  std::set<GroupId> seen;
+  for (std::size_t bytes = 0; SharedBytes & entry : stored) {
+    if (bytes >= bytes_max) break;
+    const std::optional<Packed> packed = packed_in(entry.span());
+    if (packed && seen.insert(packed->chain).second && packed->depth > 0)
+      needed_[packed->chain] = packed->depth;
+    bytes += packed ? packed->size : entry.size();
+    stored_.push_back(std::move(entry));
   }
-  for (; !earlier.empty(); earlier.pop_back()) TRY(unpack(log[earlier.back()]));
-  return unpack(log[place]);
 }
 
-std::uint64_t checksum_of_entry(const SharedBytes& stored) {
-  const std::optional<Packed> packed = packed_in(stored);
-  return packed ? packed->checksum : checksum(stored.span());
+void Unpacking::take_earlier(const SharedBytes& stored) {
+  const std::optional<Packed> packed = packed_in(stored.span());
+  const auto chain = packed ? needed_.find(packed->chain) : needed_.end();
+  if (chain == needed_.end()) return;
+  earlier_.push_back(stored);
+  if (--chain->second == 0) needed_.erase(chain);
+}
+
+std::vector<SharedBytes> Unpacking::finish() {
+  stored_.insert(stored_.begin(), earlier_.rbegin(), earlier_.rend());
+  std::vector<SharedBytes> plain = unpacked(std::move(stored_));
+  plain.erase(plain.begin(), plain.begin() + std::min(std::ssize(plain), std::ssize(earlier_)));
+  return plain;
+}
+
+EntrySummary summary_of_entry(ByteSpan stored) {
+  if (const std::optional<Packed> packed = packed_in(stored))
+    return {packed->checksum, packed->size};
+  return {checksum(stored), stored.size()};
 }
 
 std::vector<SharedBytes> unpacked(std::vector<SharedBytes> log) {

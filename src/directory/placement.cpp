@@ -128,7 +128,8 @@ std::vector<GroupId> groups_to_start(const Dataset& dataset, const Loads& filled
 
 GatewayCounts count_gateways(const Dataset& dataset) {
   std::set<std::pair<GroupId, std::string_view>> streams;
-  for (const Sensor& sensor : dataset.sensors) {
+  for (const SensorId id : dataset.device_sensors) {
+    const Sensor& sensor = *dataset.find(id);
     const auto tag = std::ranges::find(sensor.tags, std::string_view("gateway"), &Tag::key);
     if (!sensor.retired && tag != sensor.tags.end()) streams.insert({sensor.group, tag->value});
   }

@@ -15,6 +15,8 @@ namespace {
 
 constexpr double dataset_rate_max = 1e15;
 
+constexpr std::uint64_t in_service_max = 4'000'000;
+
 // Neighbours with the same channels share one edit, and then one Schema.
 Result<> add_sensors(const std::string& dataset, const std::vector<const SensorSpec*>& specs,
                      const std::vector<GroupId>& groups, Edits& edits) {
@@ -148,6 +150,28 @@ Result<> check_ids_are_new(const Dataset& dataset, const Edits& edits, std::uint
   return {};
 }
 
+// A node of release 0.9.0 takes no id past the limit of those in service.
+Result<> check_room_for_sensors(const Dataset& dataset, const Edits& edits, FeatureLevel level) {
+  std::uint64_t fresh = 0;
+  for (const Edit& edit : edits) {
+    if (const auto* added = std::get_if<AddSensors>(&edit)) fresh += added->sensors.size();
+  }
+  if (fresh == 0) return {};
+  std::uint64_t in_service = fresh;
+  for (const auto& [group, count] : dataset.in_service) in_service += count;
+  if (in_service > in_service_max) {
+    return fail(ErrorCode::invalid,
+                "dataset '{}' would pass the limit of {} sensors that are not retired",
+                dataset.name, in_service_max);
+  }
+  const bool is_upgraded = level >= FeatureLevel::release_0_10;
+  const std::uint64_t ids_max = is_upgraded ? sensors_max : in_service_max;
+  if (dataset.sensors.size() + fresh <= ids_max) return {};
+  return fail(ErrorCode::invalid,
+              "dataset '{}' would pass the limit of {} sensors, retired or not{}", dataset.name,
+              ids_max, is_upgraded ? "" : "; upgrade every node to raise it");
+}
+
 Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset,
                                   const RegisterSensors& change, Instant now) {
   if (const bool sane = change.dataset_rate >= 0 && change.dataset_rate <= dataset_rate_max;
@@ -178,10 +202,6 @@ Result<Edits> decide_registration(const Catalog& catalog, const Dataset& dataset
     } else {
       fresh.push_back(&spec);
     }
-  }
-  if (dataset.sensors.size() + fresh.size() > sensors_max) {
-    return fail(ErrorCode::invalid, "dataset '{}' would pass the limit of {} sensors", dataset.name,
-                sensors_max);
   }
   const std::vector<GroupId> destinations = TRY(place(catalog, dataset, moving, change, now));
   for (std::size_t i = 0; i < moving.size(); ++i) {

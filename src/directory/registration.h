@@ -18,6 +18,9 @@ std::string stand_in_name(std::uint64_t id);
 // Fails with `unsafe` if these edits give an id that is `claimed` already to any but its stand-in.
 Result<> check_ids_are_new(const Dataset& dataset, const Edits& edits, std::uint64_t claimed);
 
+// Retired sensors keep their ids, and count only towards `sensors_max`.
+Result<> check_room_for_sensors(const Dataset& dataset, const Edits& edits, FeatureLevel level);
+
 // Whether the spec gives the sensor another class than it has.
 bool changes_class(const Dataset& dataset, const Sensor& sensor, const SensorSpec& spec);
 

@@ -49,6 +49,12 @@ Nodes Context::roster_of(GroupId group) const {
   return {found->roster.begin(), found->roster.end()};
 }
 
+bool Context::must_fetch(SensorId sensor) const {
+  if (raw(sensor) >= dataset->sensors.size() || dataset->find(sensor) != nullptr) return false;
+  log({.kind = Event::Kind::catalog_needed, .sensor = sensor});
+  return true;
+}
+
 std::vector<GroupId> Context::groups_of(SensorId sensor) const {
   const Sensor* found = dataset->find(sensor);
   if (found == nullptr) return {};

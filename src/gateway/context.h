@@ -29,7 +29,7 @@ struct Event {
     sensor_clock_estimated,
     sensor_not_rising,
     own_clock_moved,
-    catalog_needed,  // A token names a group that is not known yet.
+    catalog_needed,  // A token names a group that is not known yet, or `sensor` is not held.
     spool_failed,
     spool_recovered,
   };
@@ -88,6 +88,9 @@ struct Context {
 
   // Empty if the group is not known to be of this dataset.
   Nodes roster_of(GroupId group) const;
+
+  // Whether the dataset has this sensor, but the catalogue holds only others. It is then asked for.
+  bool must_fetch(SensorId sensor) const;
 
   // Every group that may hold records of the sensor, as far as the catalogue shows.
   std::vector<GroupId> groups_of(SensorId sensor) const;

@@ -140,11 +140,10 @@ void Core::set_catalog(CatalogPtr catalog) {
   const SharedVector<Sensor> before = context_.dataset->sensors;
   context_.set_catalog(std::move(catalog));
   context_.dataset->sensors.for_each_change(before, [&](const Sensor& sensor) {
-    if (raw(sensor.id) >= places_.size()) return;
-    const Place& place = places_[raw(sensor.id)];
-    if (place.writer == nullptr) return;
+    const Place* place = place_of(sensor.id);
+    if (place == nullptr) return;
     if (old_names_) old_names_->on_change(before[raw(sensor.id)]);
-    place.writer->sensors().retime(place.index, sensor.timing);
+    place->writer->sensors().retime(place->index, sensor.timing);
     plan_move(sensor.id);
   });
   if (old_names_) refuse_misnamed();
@@ -193,7 +192,6 @@ Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
 }
 
 void Core::place(const Sensor& sensor) {
-  if (raw(sensor.id) >= places_.size()) places_.resize(raw(sensor.id) + 1);
   Writer* writer = nullptr;
   if (context_.dataset->archive) {
     writer = &writer_in(archive_writers_, sensor.home());
@@ -312,15 +310,14 @@ void Core::take(std::span<const Offer> offers) {
   static constexpr Place nowhere;
   std::array<const Place*, offers_at_once> room;  // NOLINT(*-member-init)
   const std::span places = std::span(room).first(offers.size());
-  const std::span<const Place> known = places_;
   std::uint32_t flags = 0;
-  for (const Offer& offer : offers) {
-    __builtin_prefetch(known.data() + std::min<std::size_t>(raw(offer.key.sensor), known.size()));
-    flags |= offer.flags;
+  for (const Offer* offer = offers.data(); const Place*& place : places) {
+    place = places_.find(raw(offer->key.sensor));
+    __builtin_prefetch(place);
+    flags |= offer++->flags;
   }
   for (const Offer* offer = offers.data(); const Place*& place : places) {
-    const std::size_t id = raw(offer->key.sensor);
-    place = id < known.size() && is_in_span(offer->time) ? &known[id] : &nowhere;
+    if (place == nullptr || !is_in_span(offer->time)) place = &nowhere;
     if (place->writer != nullptr) place->writer->sensors().prefetch_hot(place->index);
     ++offer;
   }
@@ -354,8 +351,8 @@ void Core::note_times(std::span<const Offer> offers) {
 }
 
 const Core::Place* Core::place_of(SensorId sensor) const {
-  const bool known = raw(sensor) < places_.size() && places_[raw(sensor)].writer != nullptr;
-  return known ? &places_[raw(sensor)] : nullptr;
+  const Place* place = places_.find(raw(sensor));
+  return place != nullptr && place->writer != nullptr ? place : nullptr;
 }
 
 // The last timed record of a span bears witness to the time. A script's are mostly timed by its own
@@ -829,15 +826,16 @@ GatewayReport Core::report() const {
 }
 
 std::optional<SensorId> Core::report_clocks(SensorId next, std::vector<ClockReport>& clocks) const {
-  std::uint32_t id = raw(next);
-  for (std::size_t left = clocks_at_once; id < places_.size() && left > 0; ++id) {
+  std::uint32_t id = places_.next(raw(next));
+  for (std::size_t left = clocks_at_once; id < places_.end() && left > 0;
+       id = places_.next(id + 1)) {
     const Place& place = places_[id];
     if (place.writer == nullptr || place.writer->stream().standing_by()) continue;
     --left;
     const ClockTracker& clock = place.writer->sensors().clock(place.index);
     if (const auto report = clock.report(SensorId{id})) clocks.push_back(*report);
   }
-  return id < places_.size() ? std::optional(SensorId{id}) : std::nullopt;
+  return id < places_.end() ? std::optional(SensorId{id}) : std::nullopt;
 }
 
 }  // namespace freezeframe::gateway

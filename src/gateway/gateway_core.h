@@ -2,6 +2,7 @@
 // drives it directly.
 #pragma once
 
+#include "base/id_table.h"
 #include "gateway/archive_writer.h"
 #include "gateway/clock/clock_doubts.h"
 #include "gateway/clock/own_clock.h"
@@ -211,7 +212,7 @@ class Core final : public Machine, private Intake {
   std::map<GroupId, GroupWriter> writers_;
   std::map<GroupId, ArchiveWriter> archive_writers_;
   std::map<GroupId, Writer*> all_writers_;
-  std::vector<Place> places_;  // By sensor id.
+  IdTable<Place> places_;
   std::vector<Polled> sources_;
   PushBack* pushed_back_ = nullptr;  // Of the source that is being polled, if it was lately.
   std::map<SensorId, Move> moves_;

@@ -80,14 +80,16 @@ Result<Life> life_of(const fs::path& path) {
 using Lives = std::map<Life, Dataset>;
 
 // Each dataset that a directory's log has had, as it last was.
-void add_lives(Lives& lives, const std::vector<SharedBytes>& log) {
-  Catalog catalog;
+void add_lives(Lives& lives, const directory::KeptLog& log) {
+  directory::CatalogState state = log.base ? *log.base : directory::CatalogState();
+  Catalog& catalog = state.catalog;
   const auto note = [&](const Dataset& dataset) {
     Dataset& known = lives[dataset.life];
-    if (dataset.sensors.size() >= known.sensors.size()) known = dataset;
+    if (dataset.sensors.held() >= known.sensors.held()) known = dataset;
   };
-  for (const SharedBytes& bytes : log) {
-    const Result<directory::Entry> entry = deserialize<directory::Entry>(bytes.span());
+  for (const SharedBytes& stored : log.entries) {
+    const Result<directory::Entry> entry =
+        deserialize<directory::Entry>(state.chains.unpack(stored).value_or(SharedBytes()).span());
     if (!entry) break;
     for (const directory::Edit& edit : entry->edits) {
       const auto* put = std::get_if<directory::PutDataset>(&edit);
@@ -321,11 +323,10 @@ Result<std::vector<ImportSource>> sources_in_spool(const fs::path& path,
     if (!spools.insert(spool).second) continue;
     for (const fs::path& folder : gateway::unused_spools(spool)) unused.insert(folder);
     for (const fs::path& copy : gateway::catalog_copies_in(spool)) {
-      if (const auto log = gateway::read_catalog_copy(copy))
-        add_lives(lives, directory::unpacked(*log));
+      if (const auto log = gateway::read_catalog_copy(copy)) add_lives(lives, *log);
     }
   }
-  add_lives(lives, admin->entries());
+  add_lives(lives, admin->copy());
 
   std::map<Life, StrandedFiles> stranded;
   for (const fs::path& file : files) {

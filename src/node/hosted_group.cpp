@@ -134,7 +134,9 @@ struct HostedGroup::Parts {
     if (const std::optional<Duration> recalled = ceiling.recalled())
       replica.recall_ceiling(*recalled);
     if (group != directory_group) return;
-    directory.emplace(host.id, host.network, replica, *history, host.random());
+    directory.emplace(DirectoryService::Host{host.id, host.network, replica, *history, host.disk,
+                                             folder_of(group), workers, host.shape.segment_bytes,
+                                             host.random()});
     if (host.tier.open) cuts.emplace(host.tier, host.id, host.network, workers);
   }
 
@@ -308,9 +310,8 @@ void HostedGroup::greet_peers() const {
   if (parts_ && parts_->replica.state().in_roster()) parts_->replica.greet_peers(false);
 }
 
-std::span<const SharedBytes> HostedGroup::directory_entries() const {
-  return parts_ && parts_->directory ? parts_->directory->entries()
-                                     : std::span<const SharedBytes>();
+CatalogPtr HostedGroup::settled_catalog() const {
+  return parts_ && parts_->directory ? parts_->directory->settled_catalog() : nullptr;
 }
 
 // A directory that has been forced may have lost its word of another recovery.
@@ -424,8 +425,10 @@ Uptime HostedGroup::run_parts(Now now) {
       parts_->keys.on_turn(clock.shown(now), clock.kept(now), now.wall),
       parts_->directory ? parts_->directory->on_turn(clock.middle(now)) : never,
       parts_->cuts && parts_->directory
-          ? parts_->cuts->on_turn(parts_->directory->entries(), parts_->directory->is_writer(now),
-                                  parts_->replica.state().vote.origin.branch, now)
+          ? parts_->cuts->on_turn(
+                parts_->directory->log(),
+                parts_->directory->is_writer(now) && parts_->directory->has_had_a_tier(),
+                parts_->replica.state().vote.origin.branch, now)
           : never,
       rests ? never : parts_->replica.on_turn(now),
       parts_->history->on_turn(now),

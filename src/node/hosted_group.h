@@ -41,8 +41,8 @@ class HostedGroup final : private Store::Listener {
   // For the directory's service, which is a writer and an operator as well.
   void overhear(NodeId from, GroupId group, const GroupMessage& message, Now now);
 
-  // Those that this replica has delivered, if it is the directory's.
-  std::span<const SharedBytes> directory_entries() const;
+  // As in a DirectoryService. Null unless it is the directory's.
+  CatalogPtr settled_catalog() const;
 
   // I9. Of the directory's group: what it can tell a replica of `group` that canvasses.
   void answer_canvass(GroupId group, CanvassAnswer& answer) const;

@@ -49,8 +49,8 @@ std::vector<std::string> stored_names_of(const std::vector<Channel>& changed, co
 }
 
 void change_channels(Dataset& dataset, Chooser::Narrowed& narrowed, auto change) {
-  for (std::size_t id = 0; id < dataset.sensors.size(); ++id) {
-    std::shared_ptr<const Schema>& schema = dataset.sensors.edit(id).schema;
+  for (const Sensor& sensor : dataset.sensors) {
+    std::shared_ptr<const Schema>& schema = dataset.sensors.edit(raw(sensor.id)).schema;
     std::shared_ptr<const Schema>& narrow = narrowed[schema];
     if (!narrow) {
       const std::vector<Channel> channels = change(schema->channels);
@@ -171,6 +171,15 @@ Result<Choice> complete(Choice choice, const Dataset& latest, const Wanted& want
 }
 
 }  // namespace
+
+directory::Wish wish_for(const Wanted& wanted) {
+  directory::Wish wish =
+      wanted.ids ? directory::Wish{.ids = *wanted.ids} : directory::wish_for(wanted.filter);
+  wish.add({.all = wanted.kin != Kin::none,
+            .names = wanted.referred,
+            .class_movers = !wanted.classes.empty()});
+  return wish;
+}
 
 tl::unexpected<Error> not_as_stored(SensorId sensor) {
   return fail(ErrorCode::unavailable, "the catalogue does not have sensor {} as it is stored",
@@ -314,6 +323,11 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wa
     if (kept.choice->dataset == dataset && kept.wanted == wanted) return kept.choice;
   }
   lock.unlock();
+  if (on_wish) {
+    const directory::Wish wish = wish_for(wanted);
+    on_wish(wish);
+    if (!lacking(*stored, wish).empty()) return directory::not_fetched();
+  }
   if (!wanted.aliases.empty()) {
     const Result<> fit = check_aliases(*stored, TRY(sensors_of_classes(*dataset, *latest, wanted)),
                                        wanted.aliases, wanted.unrecorded);

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/fail.h"
+#include "directory/scope.h"
 #include "freezeframe/reader.h"
 #include "reader/unrecorded.h"
 #include "wire/query.h"
@@ -40,6 +41,9 @@ struct Wanted {
   std::optional<Instant> classes_at;
   bool operator==(const Wanted&) const = default;
 };
+
+// All the sensors that such a read may need the catalogue to hold.
+directory::Wish wish_for(const Wanted& wanted);
 
 // The instant whose names a read of `at` goes by, given its Wanted or ReadOptions.
 Instant names_of(Instant at, const auto& asked) {
@@ -94,8 +98,12 @@ class Chooser {
   // That view, with its scaled channels in their units.
   DatasetPtr in_units(const DatasetPtr& view);
 
-  // Fails with `not_found` if nothing matches.
+  // Fails with `not_found` if nothing matches, and with `unavailable` if the catalogue does not
+  // hold all that might.
   Result<ChoicePtr> choose(const DatasetPtr& stored, Instant at, const Wanted& wanted);
+
+  // Set it before any choice, if the catalogue holds only some sensors. It is told what each needs.
+  std::function<void(const directory::Wish&)> on_wish;
 
  private:
   struct View {

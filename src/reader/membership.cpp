@@ -248,7 +248,6 @@ Arrival Membership::arrival_at_birth(const Classes& classes, SensorId sensor) co
 }
 
 Arrival& Membership::remembered(Known& known, const Classes& classes, SensorId sensor) const {
-  if (raw(sensor) >= known.arrivals.size()) known.arrivals.resize(raw(sensor) + 1UL);
   std::optional<Arrival>& arrival = known.arrivals[raw(sensor)];
   if (!arrival) arrival = arrival_at_birth(classes, sensor);
   return *arrival;

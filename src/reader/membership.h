@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/id_table.h"
 #include "reader/class_history.h"
 #include "reader/question.h"
 
@@ -74,7 +75,7 @@ class Membership {
   // For one set of classes.
   struct Known {
     std::shared_ptr<const ClassHistory::Roll> roll;
-    std::vector<std::optional<Arrival>> arrivals;  // By sensor.
+    IdTable<std::optional<Arrival>> arrivals;
   };
 
   std::shared_ptr<const ClassHistory::Roll> roll_for(const Query& query, const Classes& classes);

@@ -56,7 +56,6 @@ void Placement::add_group(GroupId group, const Nodes& roster, std::string_view s
 }
 
 void Placement::place(SensorId sensor, GroupId group) {
-  if (raw(sensor) >= groups_by_sensor_.size()) groups_by_sensor_.resize(raw(sensor) + 1UL);
   Groups& groups = groups_by_sensor_[raw(sensor)];
   if (std::ranges::find(groups, group) == groups.end()) groups.push_back(group);
   if (groups.size() > 1) moved_.insert(sensor);
@@ -79,9 +78,8 @@ void Placement::absorb(const Catalog& catalog, const Dataset& dataset) {
 }
 
 const Placement::Groups* Placement::groups_of(SensorId sensor) const {
-  const bool placed =
-      raw(sensor) < groups_by_sensor_.size() && !groups_by_sensor_[raw(sensor)].empty();
-  return placed ? &groups_by_sensor_[raw(sensor)] : nullptr;
+  const Groups* groups = groups_by_sensor_.find(raw(sensor));
+  return groups != nullptr && !groups->empty() ? groups : nullptr;
 }
 
 // A group that is known only by hearsay may be of any class.

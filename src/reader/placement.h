@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/id_table.h"
 #include "freezeframe/catalog.h"
 #include "reader/departures.h"
 #include "reader/lost_labels.h"
@@ -69,7 +70,7 @@ class Placement {
   std::map<GroupId, std::uint32_t> listed_;  // How many groups each anchor has listed.
   std::map<std::vector<std::string>, Departures> departures_;  // By the classes that are read.
   Membership membership_;
-  std::vector<Groups> groups_by_sensor_;
+  IdTable<Groups> groups_by_sensor_;
   std::set<SensorId> moved_;
   SharedVector<Sensor> absorbed_;
 };

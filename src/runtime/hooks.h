@@ -10,6 +10,10 @@
 namespace freezeframe {
 
 class Metrics;
+struct Catalog;
+namespace directory {
+class Wishes;
+}
 
 // Stands between a loop and its machine: the loop's Machine, and the machine's Network. It may
 // drop messages, or keep them until a later turn.
@@ -50,8 +54,10 @@ struct Hooks {
   std::function<void(std::span<const SensorId>)> on_leftovers;
   std::optional<std::string> host;  // Nodes only: the machine that it stands for.
   bool rewrites_all = false;        // Likewise. As in `HistoryShape`.
-  // Nodes only. Called twice a second with the directory's log, which is empty unless it is here.
-  std::function<void(std::span<const SharedBytes>)> on_directory_entries;
+  // Nodes only. Called twice a second with the directory's catalogue, or null unless it is here.
+  std::function<void(std::shared_ptr<const Catalog>)> on_catalog;
+  // Gateways only. The source's own, so that both hold the same sensors.
+  std::shared_ptr<directory::Wishes> wishes;
 };
 
 }  // namespace freezeframe

@@ -101,9 +101,8 @@ void keep_logging_changes(EventLoop& loop, Node& node, const Hooks& hooks,
     std::vector<std::string> warnings = loop.warnings();
     if (hooks.alarms) std::ranges::move(hooks.alarms(), std::back_inserter(warnings));
     node.set_warnings(std::move(warnings));
-    if (const HostedGroup* directory = node.find(directory_group); hooks.on_directory_entries)
-      hooks.on_directory_entries(directory != nullptr ? directory->directory_entries()
-                                                      : std::span<const SharedBytes>());
+    if (const HostedGroup* directory = node.find(directory_group); hooks.on_catalog)
+      hooks.on_catalog(directory != nullptr ? directory->settled_catalog() : nullptr);
     keep_logging_changes(loop, node, hooks, after);
   });
 }

@@ -44,7 +44,7 @@ class Repeater {
 }  // namespace
 
 RecordTable::RecordTable(const CatalogView& catalog, RecordKind kind, bool is_long)
-    : dataset_(catalog.dataset), kind_(kind), is_long_(is_long), places_(dataset_->sensors.size()) {
+    : dataset_(catalog.dataset), kind_(kind), is_long_(is_long) {
   ColumnSpec names("sensor", ColumnType::label);
   LabelSet distinct(names);
   const auto by_channels = [](const Schema* one, const Schema* other) {
@@ -92,7 +92,7 @@ Result<> RecordTable::look_up(const PagePart& part, std::span<std::uint32_t> lab
   std::vector<std::uint32_t> last_fitted(records.layouts.size(), UINT32_MAX);
   for (std::size_t i = 0; i < part.size(); ++i) {
     const SensorId sensor = records.sensor[part.first + i];
-    const Place place = raw(sensor) < places_.size() ? places_[raw(sensor)] : Place();
+    const Place place = places_[raw(sensor)];
     if (place.shape == UINT32_MAX) return reads::not_as_stored(sensor);
     const std::uint32_t layout = records.layout[part.first + i];
     if (last_fitted[layout] != place.shape) {
@@ -143,7 +143,7 @@ Result<> RecordTable::append(const PagePart& part, Rows& rows) const {
 
 Result<> RecordTable::append(const reads::DecodedRun& run, Rows& rows) const {
   const SensorId sensor = run.columns.sensor;
-  const Place place = raw(sensor) < places_.size() ? places_[raw(sensor)] : Place();
+  const Place place = places_[raw(sensor)];
   if (place.shape == UINT32_MAX || *run.layout != shapes_[place.shape]->layout)
     return reads::not_as_stored(sensor);
   const auto is_zero = [](const storage::Column& column) {

@@ -2,6 +2,7 @@
 // one has a row for each value, so its size does not depend on what the channels are called.
 #pragma once
 
+#include "base/id_table.h"
 #include "freezeframe/reader.h"
 #include "tables/columns.h"
 
@@ -68,7 +69,7 @@ class RecordTable {
   RecordKind kind_;
   bool is_long_;
   std::vector<ColumnSpec> specs_;
-  std::vector<Place> places_;  // By sensor.
+  IdTable<Place> places_;
   std::vector<std::shared_ptr<const Schema>> shapes_;
   std::unique_ptr<ValueColumns> values_;
   const WideValues* wide_ = nullptr;  // The same, if they are.

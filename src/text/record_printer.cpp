@@ -42,15 +42,14 @@ RecordPrinter::RecordPrinter(Kind kind, Notation notation, std::shared_ptr<const
       notation_(notation),
       is_long_(is_long),
       dataset_(std::move(dataset)),
-      columns_({"at", "sensor", "stamp", "time", "state", "reason", "flags"}),
-      quoted_names_(dataset_->sensors.size()) {
+      columns_({"at", "sensor", "stamp", "time", "state", "reason", "flags"}) {
   for (const SensorId sensor : sensors) columns_.add(dataset_->find(sensor)->schema);
 }
 
 void RecordPrinter::use_labels_of(std::shared_ptr<const Dataset> dataset) {
   if (dataset == dataset_) return;
   dataset_ = std::move(dataset);
-  quoted_names_.assign(dataset_->sensors.size(), {});
+  quoted_names_ = {};
 }
 
 bool RecordPrinter::covers(const Records& records) const {

@@ -1,6 +1,7 @@
 // Prints pictures, ranges and the late log, as a table, CSV or JSON. docs/reading.md has examples.
 #pragma once
 
+#include "base/id_table.h"
 #include "freezeframe/catalog.h"
 #include "text/cells.h"
 #include "text/channel_columns.h"
@@ -78,7 +79,7 @@ class RecordPrinter {
   std::string at_text_;
   std::string start_;  // Of each of a record's long rows.
   std::pair<Instant, std::string> last_instant_;
-  std::vector<std::string> quoted_names_;
+  IdTable<std::string> quoted_names_;
   std::map<const Schema*, SchemaText> schema_texts_;
 };
 

@@ -120,21 +120,38 @@ void DirectoryTier::on_vouchers(std::span<const Voucher> vouchers) {
   });
 }
 
-Uptime DirectoryTier::on_turn(const std::vector<SharedBytes>& entries, bool is_writer,
-                              Term recovery, Now now) {
+void DirectoryTier::read_on(directory::EntryLog& log, Uptime now) {
+  is_reading_ = true;
+  read_at_ = now + host_.timing.round_pause;
+  log.read(entries_taken_, [this](std::optional<directory::EntryLog::Page> page) {
+    is_reading_ = false;
+    if (!page) return;
+    read_at_ = long_ago;
+    entries_taken_ += page->entries.size();
+    std::ranges::move(page->entries, std::back_inserter(news_));
+  });
+}
+
+Uptime DirectoryTier::on_turn(directory::EntryLog& log, bool is_writer, Term recovery, Now now) {
   if (!is_writer) trouble_.reset();
   // A new writer has yet to hear the keepers.
   if (!std::exchange(was_writer_, is_writer)) due_ = now.steady + host_.timing.round_pause;
-  if (busy_ || !is_writer || (!has_tiers_ && entries.size() == entries_taken_)) return never;
+  if (busy_ || is_reading_ || !is_writer) return never;
+  if (std::exchange(restarts_, log.restarts()) != log.restarts()) {
+    cutters_ = std::make_shared<Cutters>(host_, own_.node);
+    entries_taken_ = 0;
+    news_.clear();
+  }
+  if (entries_taken_ < log.size() && now.steady >= read_at_) read_on(log, now.steady);
+  if (entries_taken_ < log.size()) return is_reading_ ? never : std::max(read_at_, now.steady);
+  if (!has_tiers_ && news_.empty()) return never;
   if (now.steady < due_) return due_;
   due_ = now.steady + host_.timing.round_pause;
   busy_ = true;
-  const auto first = static_cast<std::ptrdiff_t>(std::exchange(entries_taken_, entries.size()));
   jobs_.run(
       Lane::tier_cuts,
-      [cutters = cutters_, news = std::vector(entries.begin() + first, entries.end()), recovery,
-       heard = heard_, former = former_writers_,
-       now] { return cutters->run(news, recovery, heard, former, now); },
+      [cutters = cutters_, news = std::exchange(news_, {}), recovery, heard = heard_,
+       former = former_writers_, now] { return cutters->run(news, recovery, heard, former, now); },
       [this](Cutters::Outcome outcome) {
         busy_ = false;
         has_tiers_ = outcome.has_tiers;

@@ -1,6 +1,7 @@
 // Tends the tier of each dataset that has one, while this node is the directory's writer.
 #pragma once
 
+#include "directory/entry_log.h"
 #include "log/jobs.h"
 #include "tier/dataset_tier.h"
 #include "tier/host.h"
@@ -17,8 +18,9 @@ class DirectoryTier {
   // From the directory's writer, so that this node can take over its branches.
   void on_vouchers(std::span<const Voucher> vouchers);
 
-  // `entries` only ever grows. Two writers at once do no harm, since cuts are conditional writes.
-  Uptime on_turn(const std::vector<SharedBytes>& entries, bool is_writer, Term recovery, Now now);
+  // It reads the whole log once it `is_writer`, so say that only if there has ever been a tier. Two
+  // writers at once do no harm, since cuts are conditional writes.
+  Uptime on_turn(directory::EntryLog& log, bool is_writer, Term recovery, Now now);
 
   // Set while a dataset's cuts cannot be made or restored, or its branch is not confirmed.
   const std::optional<TierStatus>& trouble() const { return trouble_; }
@@ -26,6 +28,7 @@ class DirectoryTier {
  private:
   class Cutters;
 
+  void read_on(directory::EntryLog& log, Uptime now);
   void vouch(NodeId to, GroupId group, Life life, std::vector<Voucher> vouchers);
 
   const Host& host_;
@@ -36,7 +39,11 @@ class DirectoryTier {
   std::map<Life, Heard> heard_;
   std::vector<Voucher> former_writers_;
   std::set<Life> branched_;  // Datasets with more than one open branch.
-  std::size_t entries_taken_ = 0;
+  std::uint64_t entries_taken_ = 0;
+  std::vector<SharedBytes> news_;  // The last of those, which the job has yet to be given.
+  std::uint64_t restarts_ = 0;     // Of the log.
+  bool is_reading_ = false;
+  Uptime read_at_ = long_ago;
   bool has_tiers_ = false;
   std::optional<TierStatus> trouble_;
   bool busy_ = false;

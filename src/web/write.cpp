@@ -130,6 +130,7 @@ Result<> serve_write(const Request& request, Call& call) {
   const Hooks hooks{.check_right = [&] { return call.response.check_rights(); }};
   GatewayOptions options = TRY(take_options(call));
   options.hooks = &hooks;
+  options.catalog = CatalogUse::minimal;
   const Allowance::Share turn = TRY(call.site.writes_in_progress.take(call.response.guest_name));
   const Coding coding = TRY(coding_of(request, call.response));
   const Descriptor input = TRY(as_file(TRY(lines_in(TRY(call.response.read_body(400)), coding))));

@@ -22,8 +22,8 @@ struct Prefix {
 // The largest body of a batch. A writer with more to send cuts several batches.
 constexpr std::size_t batch_size_max = 4 << 20;
 
-// Of a dataset. Every process keeps the whole catalogue in memory, at about 200 bytes a sensor.
-constexpr std::uint32_t sensors_max = 4'000'000;
+// Of a dataset, with those that are retired. The directory keeps each in memory.
+constexpr std::uint32_t sensors_max = 40'000'000;
 
 struct Batch {
   StreamId stream{};

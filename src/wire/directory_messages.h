@@ -328,11 +328,35 @@ struct Changed {
   Trace trace = Trace::entry;
 };
 
+// For one piece of a snapshot of the catalogue, which takes the place of the entries that it
+// covers.
+struct AskSnapshot {
+  std::uint64_t session = 0;  // Drawn at random for each snapshot.
+  std::uint32_t piece = 0;
+  std::uint64_t version = 0;  // That it must have at least.
+  SharedBytes order;          // A SnapshotOrder, until the replica has shown that it has that.
+};
+
+struct SnapshotPiece {
+  enum class Kind : std::uint8_t {
+    piece,
+    working,  // It will come.
+    busy,     // The order must be sent again.
+    gone,     // The client must begin again.
+  };
+
+  std::uint64_t session = 0;
+  std::uint32_t number = 0;
+  Kind kind{};
+  SharedBytes bytes;
+};
+
 // The catalogue is a log of entries, and its version is their count. Any replica serves them.
 struct AskEntries {
   std::optional<std::uint64_t> after;  // If empty, only the version is wanted.
   bool pass_on = false;  // The writer has not answered, so a replica that hears it is to ask it.
   bool takes_packed = false;  // Entries as they are stored. Release 0.8.0 reads only plain ones.
+  std::optional<AskSnapshot> snapshot;
 };
 
 struct Entries {
@@ -345,6 +369,8 @@ struct Entries {
   std::optional<std::uint64_t> first;
   std::optional<std::uint64_t> last_skipped;
   bool passed_on = false;  // The sender has it from the writer, and takes requests for it.
+  std::optional<std::uint64_t> weight;  // Of its log, as in a LogTrace. Set if it has snapshots.
+  std::optional<SnapshotPiece> snapshot;
 };
 
 // The answer is a Changed.

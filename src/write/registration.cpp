@@ -47,7 +47,11 @@ Result<Registration> register_sensors(Gateway& gateway, const std::string& datas
                                       const std::string& sensor_class,
                                       const std::vector<InputLine>& lines) {
   // Somebody may just have registered a sensor, with other types than its record would give it.
-  const CatalogPtr catalog = TRY(gateway.fetch_catalog());
+  std::unordered_set<std::string> names;
+  for (const InputLine& line : lines) {
+    if (names.insert(line.record.sensor).second) names.insert(boost::trim_copy(line.record.sensor));
+  }
+  const CatalogPtr catalog = TRY(gateway.fetch_catalog({names.begin(), names.end()}));
   const Dataset& registered = *catalog->find(dataset);
   if (!sensor_class.empty()) TRY(registered.lateness_of_class(sensor_class));
   Registration done;

@@ -60,10 +60,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
 
   const std::vector entries{SharedBytes(ByteSpan(data, size / 2)),
                             SharedBytes(ByteSpan(data, size))};
-  Files copy{{"copy", gateway::encode_catalog_copy(entries)}};
+  Files copy{{"copy", gateway::encode_catalog_copy({nullptr, entries})}};
   harm(copy, {data, size});
   const auto read = gateway::decode_catalog_copy(copy["copy"]);
-  CHECK(read ? serialize(*read) == serialize(entries) : size > 0,
+  CHECK(read ? serialize(read->entries) == serialize(entries) : size > 0,
         "a copy is right, or is not used");
   return 0;
 }

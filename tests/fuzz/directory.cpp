@@ -1,7 +1,9 @@
 // Any change is refused with a reason, or comes to an entry that applies. Any entry is safe to try.
 #include "base/check.h"
 #include "directory/decide.h"
-#include "directory/packing.h"
+#include "directory/snapshot_items.h"
+#include "directory/snapshot_loader.h"
+#include "directory/snapshot_writer.h"
 #include "forger.h"
 
 using namespace freezeframe;
@@ -48,6 +50,15 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     ask(catalog, forger.make<Change>());
     if (forger.byte() % 2 == 0) form(catalog);
   }
+  const auto state = std::make_shared<const CatalogState>(CatalogState{catalog});
+  SnapshotLoader loader;
+  for (SnapshotWriter writer(state, forger.make<SnapshotOrder>(), 256); !writer.is_done();) {
+    if (const auto piece = writer.step()) CHECK(loader.take(*piece), "any order's snapshot loads");
+  }
+  std::ignore = SnapshotLoader().take(
+      SharedBytes(serialize(snapshot::piece_of(serialize(forger.make<snapshot::Item>()), 0))));
+  std::ignore = SnapshotLoader().take(SharedBytes(serialize(snapshot::piece_of({data, size}, 0))));
+
   const auto forged = forger.make<Entry>();
   std::ignore = apply_entry(forged, catalog);
 

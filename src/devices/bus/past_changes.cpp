@@ -50,7 +50,7 @@ std::vector<PastChanges::Change> PastChanges::check(std::vector<Change> changes)
 
 // A record of silence shows only that the state was not known by its time.
 Result<bool> PastChanges::is_news(const Change& change) {
-  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1));
+  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1, CatalogUse::minimal));
   const ReadOptions options{
       .sensors = {{change.sensor}}, .wait = directory::timing::brief_wait, .counts = true};
   const Result<Picture> before =

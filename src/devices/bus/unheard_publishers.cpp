@@ -150,7 +150,7 @@ void UnheardPublishers::offer(Feed::State& state) {
 }
 
 Result<Picture> UnheardPublishers::read_last(std::vector<SensorId> sensors) {
-  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1));
+  if (!reader_) reader_ = TRY(Reader::connect(cluster_file_, dataset_, 1, CatalogUse::minimal));
   const ReadOptions options{
       .sensors = std::move(sensors), .wait = directory::timing::brief_wait, .counts = true};
   return reader_->at(TRY(reader_->stable(options)), options);

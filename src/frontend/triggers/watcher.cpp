@@ -31,6 +31,7 @@ Result<> Connection::open() {
   if (reader) return {};
   admin = TRY(Admin::connect(cluster_file_, Role::reader, dataset));
   admin->set_patience(timing::patience);
+  admin->hold_only(std::make_shared<directory::Wishes>(CatalogUse::minimal));
   reader = TRY(Reader::connect(cluster_file_, dataset, 1));
   return {};
 }

@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "base/codec.h"
 #include "client/read_options.h"
 #include "directory/triggers.h"
 #include "text/time_text.h"
@@ -49,7 +48,7 @@ Watchers::~Watchers() {
 
 Hooks Watchers::hooks() {
   Hooks hooks;
-  hooks.on_directory_entries = std::bind_front(&Watchers::take_entries, this);
+  hooks.on_catalog = std::bind_front(&Watchers::take_catalog, this);
   hooks.alarms = [this] { return alarms(); };
   hooks.metrics = [this](Metrics& page) {
     page.gauge("triggers_failing",
@@ -60,57 +59,40 @@ Hooks Watchers::hooks() {
 }
 
 // On the node's thread, which must not wait.
-void Watchers::take_entries(std::span<const SharedBytes> entries) {
+void Watchers::take_catalog(CatalogPtr catalog) {
   const std::lock_guard lock(mutex_);
-  if (entries.size() == taken_) return;
-  if (entries.size() < taken_) {
-    starts_again_ = true;
-    unread_.clear();
-    taken_ = 0;
-  }
-  std::ranges::copy(entries.subspan(std::exchange(taken_, entries.size())),
-                    std::back_inserter(unread_));
+  if (catalog == latest_) return;
+  latest_ = std::move(catalog);
   changed_.notify_one();
 }
 
 void Watchers::run(const std::stop_token& stop) {
+  const Catalog none;
+  CatalogPtr matched;
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return starts_again_ || !unread_.empty(); })) {
-    const bool starts_again = std::exchange(starts_again_, false);
-    const std::vector<SharedBytes> entries = std::exchange(unread_, {});
+  while (changed_.wait(lock, stop, [&] { return latest_ != matched; })) {
+    const CatalogPtr latest = latest_;
     lock.unlock();
-    if (starts_again) datasets_.clear();
-    for (const SharedBytes& entry : entries) apply(chains_.unpack(entry).value_or(SharedBytes()));
-    match_watchers();
+    matched = latest;
+    match_watchers(matched ? *matched : none);
     lock.lock();
   }
 }
 
-void Watchers::apply(const SharedBytes& bytes) {
-  const directory::Entry entry =
-      deserialize<directory::Entry>(bytes.span()).value_or(directory::Entry());
-  for (const directory::Edit& edit : entry.edits) {
-    const auto* put = std::get_if<directory::PutDataset>(&edit);
-    if (put == nullptr) continue;
-    datasets_.try_emplace(put->head.name, Known{Life{raw(entry.request)}}).first->second.head =
-        put->head;
-    if (put->head.state == Dataset::State::dropped) datasets_.erase(put->head.name);
-  }
-}
-
-void Watchers::match_watchers() {
+void Watchers::match_watchers(const Catalog& catalog) {
   decltype(states_) states;
-  for (auto& [name, dataset] : datasets_) {
-    for (const Trigger& trigger : dataset.head.triggers) {
+  std::erase_if(connections_, [](const auto& each) { return each.second.expired(); });
+  for (const auto& [name, dataset] : catalog.datasets) {
+    for (const Trigger& trigger : dataset.triggers) {
       const std::pair key(dataset.life, trigger.id);
-      State& state = states[key] = {name, trigger.name, faults_of(trigger, dataset.head)};
+      State& state = states[key] = {name, trigger.name, faults_of(trigger, dataset)};
       if (states_.contains(key)) {
         state.watcher = states_.at(key).watcher;
         continue;
       }
-      auto connection = dataset.connection.lock();
+      auto connection = connections_[dataset.life].lock();
       if (!connection)
-        dataset.connection = connection =
+        connections_[dataset.life] = connection =
             std::make_shared<Connection>(cluster_file_, name, dataset.life);
       state.watcher = std::make_shared<Watcher>(
           connection, trigger,

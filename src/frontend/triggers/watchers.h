@@ -5,7 +5,6 @@
 
 #include <condition_variable>
 
-#include "directory/packing.h"
 #include "frontend/triggers/watcher.h"
 #include "runtime/hooks.h"
 
@@ -21,11 +20,6 @@ class Watchers {
   Hooks hooks();
 
  private:
-  struct Known {
-    Life life{};
-    DatasetHead head;
-    std::weak_ptr<Connection> connection;
-  };
   struct State {
     std::string dataset;
     std::string trigger;
@@ -33,22 +27,18 @@ class Watchers {
     std::shared_ptr<Watcher> watcher;
   };
 
-  void take_entries(std::span<const SharedBytes> entries);
+  void take_catalog(CatalogPtr catalog);
   void run(const std::stop_token& stop);
-  void apply(const SharedBytes& bytes);
-  void match_watchers();
+  void match_watchers(const Catalog& catalog);
   std::vector<std::string> alarms();
 
   const std::string cluster_file_;
   const std::filesystem::path folder_;
-  std::map<std::string, Known> datasets_;  // The thread's, and so is the next.
-  directory::EntryChains chains_;
+  std::map<Life, std::weak_ptr<Connection>> connections_;  // The thread's.
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::size_t taken_ = 0;
-  std::vector<SharedBytes> unread_;
-  bool starts_again_ = false;  // The replica has lost entries, or has gone.
+  CatalogPtr latest_;                                       // Null if the replica has gone.
   std::map<std::pair<Life, std::uint32_t>, State> states_;  // Only the thread changes them.
   std::jthread thread_;
 };

@@ -56,9 +56,13 @@ bool closes_a_cycle(const Key& effect, std::span<const Key> chain) {
 Duration lateness_of_cause(const Token& token, const GroupState& of_effect) {
   const Dataset& dataset = *of_effect.context.dataset;
   const Sensor* sensor = token.key ? dataset.find(token.key->sensor) : nullptr;
-  if (sensor == nullptr || dataset.class_of(sensor->group) == dataset.class_of(of_effect.id))
-    return of_effect.stream.lateness();
-  return dataset.lateness_of(sensor->group);
+  const bool is_not_held = sensor == nullptr && token.key && !dataset.classes.empty() &&
+                           of_effect.context.must_fetch(token.key->sensor);
+  const GroupId group = sensor != nullptr ? sensor->group
+                        : is_not_held     ? token.group
+                                          : of_effect.id;
+  if (dataset.class_of(group) == dataset.class_of(of_effect.id)) return of_effect.stream.lateness();
+  return dataset.lateness_of(group);
 }
 
 }  // namespace
@@ -237,6 +241,7 @@ bool Causes::settle_if_ruled_out(Key key, Inquiry& inquiry) {
   const auto is_ruled_out = [](const auto& each) { return each.second.ruled_out; };
   if (!std::ranges::all_of(inquiry.groups, is_ruled_out)) return false;
   // Only the catalogue shows a sensor's first group, from which its moves can be followed.
+  if (context_.must_fetch(key.sensor)) return false;
   const std::vector<GroupId> groups = context_.groups_of(key.sensor);
   if (groups.empty() && context_.catalog_fetches < inquiry.catalog_sure_at) {
     context_.log({Event::Kind::catalog_needed});

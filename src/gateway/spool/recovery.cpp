@@ -233,7 +233,8 @@ std::map<GroupId, Spool::Remains> Spool::take_remains() {
   std::set<GroupId> waiting;
   std::erase_if(left_, [&](const Left& left) {
     if (is_in_catalog(left)) return false;
-    if (context_.catalog_fetches == 0) {
+    const auto must_fetch = [this](SensorId id) { return context_.must_fetch(id); };
+    if (std::ranges::count_if(left.sensors, must_fetch) > 0 || context_.catalog_fetches == 0) {
       waiting.insert(left.group);
       return false;
     }

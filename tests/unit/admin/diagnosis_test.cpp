@@ -26,6 +26,7 @@ struct Diagnose : testing::Test {
     live.name = "live";
     live.groups = {group};
     live.sensors.push_back({.name = "pmu-7"});
+    live.in_service[GroupId{}] = 1;
     survey = {std::make_shared<Catalog>(catalog), true};
     survey.taken_at = now;
     const Config config{
@@ -233,6 +234,7 @@ TEST_F(Diagnose, NamesTheLastSensorToReportOnTimeButWarnsOfNone) {
   catalog.datasets["live"].groups.push_back(other);
   catalog.datasets["live"].lateness = 1s;
   catalog.datasets["live"].sensors.push_back({.id = SensorId{1}, .name = "pmu-8", .group = other});
+  ++catalog.datasets["live"].in_service[other];
   survey.catalog = std::make_shared<Catalog>(catalog);
   for (auto& [node, each] : survey.status[group]) each.config->settings.lateness = 1s;
   survey.reports = {{.dataset = "live",
@@ -270,6 +272,7 @@ TEST_F(Diagnose, NamesAGroupWithNoSensorsThatUsesUpALongLateness) {
   set_lag(1ms);
 
   catalog.datasets["live"].sensors.push_back({.name = "out-of-service", .group = empty});
+  ++catalog.datasets["live"].in_service[empty];
   survey.catalog = std::make_shared<Catalog>(catalog);
   EXPECT_FALSE(diagnosis().held_by) << "its writer is within the lateness";
   for (auto& [node, each] : survey.status[empty]) each.config->streams[0].slot = clock_slot;

@@ -23,7 +23,8 @@ class SilentDirectory : public testing::Test {
               0);
     cluster.nodes.push_back({NodeId{0}, bound.address()});
     make_folders(options.spool).value();
-    const Bytes bytes = encode_catalog_copy({SharedBytes(serialize(directory::Entry()))});
+    const Bytes bytes =
+        encode_catalog_copy({nullptr, {SharedBytes(serialize(directory::Entry()))}});
     replace_whole_file(copy, std::string(bytes.begin(), bytes.end())).value();
   }
   ~SilentDirectory() override { fs::remove_all(options.spool); }
@@ -53,14 +54,14 @@ TEST(CatalogCopy, ZerosAreNoCopy) { EXPECT_FALSE(decode_catalog_copy(Bytes(64)).
 
 TEST(CatalogCopy, APartThatIsCutShortEndsIt) {
   const std::vector<SharedBytes> log{SharedBytes(Bytes{1}), SharedBytes(Bytes{2})};
-  Bytes bytes = encode_catalog_copy({log[0]});
+  Bytes bytes = encode_catalog_copy({nullptr, {log[0]}});
   const std::size_t first = bytes.size();
-  std::ranges::copy(encode_catalog_copy(log, 1), std::back_inserter(bytes));
+  std::ranges::copy(encode_further_part({nullptr, log}, 1), std::back_inserter(bytes));
   for (std::size_t size = 0; size <= bytes.size(); ++size) {
-    const auto entries = decode_catalog_copy(std::span(bytes).first(size));
-    EXPECT_EQ(entries ? entries->size() : 0, size < first          ? 0
-                                             : size < bytes.size() ? 1
-                                                                   : 2)
+    const auto copy = decode_catalog_copy(std::span(bytes).first(size));
+    EXPECT_EQ(copy ? copy->entries.size() : 0, size < first          ? 0
+                                               : size < bytes.size() ? 1
+                                                                     : 2)
         << size;
   }
 }

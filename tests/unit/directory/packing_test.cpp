@@ -45,9 +45,12 @@ TEST_F(PackedLog, AnEditCostsLittleHoweverManyHoldsThereAre) {
 
 TEST_F(PackedLog, ItCanBeUnpackedFromAnyPlace) {
   for (std::size_t first = 0; first + 1 < stored.size(); first += 3) {
-    EntryChains chains;
-    for (const std::size_t place : {first, first + 1})
-      ASSERT_TRUE(are_same(chains.unpack_at(stored, place).value(), plain[place])) << place;
+    Unpacking unpacking({stored[first], stored[first + 1]}, SIZE_MAX);
+    for (std::size_t earlier = first; unpacking.needs_earlier();)
+      unpacking.take_earlier(stored.at(--earlier));
+    EXPECT_TRUE(
+        std::ranges::equal(unpacking.finish(), std::span(plain).subspan(first, 2), are_same))
+        << first;
   }
 }
 
@@ -63,16 +66,16 @@ TEST(Packing, PlainAndPackedPagesAgreeAcrossWriters) {
   sim::Process& process = directory.add_client();
   const auto refresh = [&](sim::Process& each) {
     DirectoryClient& client = SimulatedDirectory::client_in(each);
-    client.keep_entries();
+    client.keep(Follower::Keeps::every_entry);
     client.refresh(each.now());
     each.post([] {});
     EXPECT_TRUE(directory.world().run_until([&] { return !client.busy(); }, 20s));
     EXPECT_FALSE(client.trouble());
-    return client.entries();
+    return client.kept().entries;
   };
   sim::Process& old = directory.add_client();
-  SimulatedDirectory::client_in(old).keep_entries();
-  ASSERT_TRUE(SimulatedDirectory::client_in(old).recall(unpacked(refresh(process))));
+  SimulatedDirectory::client_in(old).keep(Follower::Keeps::every_entry);
+  ASSERT_TRUE(SimulatedDirectory::client_in(old).recall({nullptr, unpacked(refresh(process))}));
   for (int nth = 0; nth < 12; ++nth) {
     ASSERT_TRUE(directory.change(hold(nth)));
     const std::vector<SharedBytes> stored = refresh(process);

@@ -10,15 +10,15 @@
 namespace freezeframe::directory {
 
 SimulatedDirectory::SimulatedDirectory(std::uint64_t seed, std::uint32_t groups,
-                                       std::uint32_t spares)
+                                       std::uint32_t spares, const HistoryShape& shape)
     : world_(seed, sim::World::Verbosity::quiet) {
   PutNodes racks;
   for (std::uint32_t i = 0; i < 3 * groups + spares; ++i) {
     const NodeId id = ids_.emplace_back(NodeId{i});
     racks.nodes.push_back({id, fmt::format("rack-{}", i % 3)});
-    const auto program = [this, id](sim::Process& self) -> std::unique_ptr<Machine> {
-      auto opened =
-          Node::open(id, self, self.drive(), self, world_.random().next(), {raw(id)}, self.now());
+    const auto program = [this, id, shape](sim::Process& self) -> std::unique_ptr<Machine> {
+      auto opened = Node::open(id, self, self.drive(), self, world_.random().next(), {raw(id)},
+                               self.now(), shape);
       if (!opened) return nullptr;
       (*opened)->set_free_bytes(std::uint64_t{1} << 40);
       return std::move(*opened);

@@ -3,6 +3,7 @@
 
 #include "directory/directory_client.h"
 #include "directory/health.h"
+#include "history/shape.h"
 #include "world/fabric.h"
 
 namespace freezeframe::directory {
@@ -10,7 +11,8 @@ namespace freezeframe::directory {
 class SimulatedDirectory {
  public:
   // Starts the nodes, and makes the directory and `live`. Node N is in rack N % 3.
-  SimulatedDirectory(std::uint64_t seed, std::uint32_t groups, std::uint32_t spares);
+  SimulatedDirectory(std::uint64_t seed, std::uint32_t groups, std::uint32_t spares,
+                     const HistoryShape& shape = {});
 
   sim::World& world() { return world_; }
   sim::Fabric& fabric() { return fabric_; }
