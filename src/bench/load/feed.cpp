@@ -4,14 +4,12 @@
 #include <bit>
 #include <tuple>
 
-#include "base/vectorised.h"
-
 namespace freezeframe::bench {
 namespace {
 
-constexpr Duration slot_length = 250us;
+constexpr Duration slot_length{1 << 18};  // About a quarter of a millisecond.
 constexpr std::size_t slots_max = 256;
-constexpr Duration step_length = 1ms;
+constexpr Duration step_length = 4 * slot_length;
 constexpr std::size_t block_size = 32;
 constexpr std::uint16_t cursor_sensors_max = 0xFFFF;
 constexpr Duration cursor_spread_max = 250us;
@@ -19,19 +17,11 @@ constexpr Duration cursor_spread_max = 250us;
 // Bounds a turn of the gateway when seconds of records arrive at once.
 constexpr std::size_t records_at_once = 1 << 13;
 
-// In place of the time at which a record was taken, until that is drawn.
-constexpr Elapsed by_phase{-1};
-
-constexpr Arrival no_hop{.taken = forever};
-
-bool is_later(const Arrival& one, const Arrival& other) {
-  return std::tie(one.taken, one.sensor) > std::tie(other.taken, other.sensor);
-}
-
 // Copied whole, a record that was just made goes through memory, and the processor stalls on it.
 void place(const Arrival& record, Arrival& into) {
   into.sensor = record.sensor;
   into.number = record.number;
+  into.draw = record.draw;
   into.taken = record.taken;
   into.arrival = record.arrival;
   into.cohort = record.cohort;
@@ -70,8 +60,6 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
       from_(from),
       until_(until),
       turns_max_(std::max<std::size_t>(records_at_once / sensors.size(), 1)),
-      hops_{no_hop},
-      hops_taken_(fleet.size()),
       in_flight_(slots_for(fleet.scenario())) {
   const auto cohort_of = [&](SensorIndex index) {
     const auto cohort = std::ranges::find(cohorts_, &fleet[index].cohort()) - cohorts_.begin();
@@ -85,15 +73,16 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
   std::ranges::sort(order);
   for (const auto& [cohort, lag, index] : order) {
     if (cursors_.empty() || cursors_.back().sensors == cursor_sensors_max ||
-        !may_share_a_cursor(fleet[members_[cursors_.back().first]], fleet[index])) {
+        !may_share_a_cursor(fleet[members_[cursors_.back().first].sensor], fleet[index])) {
       cursors_.push_back({.first = static_cast<std::uint32_t>(members_.size()),
                           .cohort = cohort,
                           .in_step = true});
     }
-    members_.push_back(index);
+    members_.push_back({fleet[index].seed(), fleet[index].delay(), fleet[index].phase(), index, 0});
     Cursor& cursor = cursors_.back();
     ++cursor.sensors;
-    cursor.in_step = cursor.in_step && fleet[index].in_step_with(fleet[members_[cursor.first]]);
+    cursor.in_step =
+        cursor.in_step && fleet[index].in_step_with(fleet[members_[cursor.first].sensor]);
   }
   for (Cursor& cursor : cursors_) start(cursor);
   std::ranges::stable_sort(cursors_, {},
@@ -108,22 +97,20 @@ Feed::Feed(const Fleet& fleet, std::span<const SensorIndex> sensors, Elapsed fro
 
 void Feed::start(Cursor& cursor) {
   const Script* const script = cohort(cursor.cohort).script;
-  const SimulatedSensor& first = fleet_[members_[cursor.first]];
-  const SimulatedSensor& last = fleet_[members_of(cursor).back()];
+  const SimulatedSensor& first = fleet_[members_[cursor.first].sensor];
+  const SimulatedSensor& last = fleet_[members_of(cursor).back().sensor];
   const Elapsed since =
       (script != nullptr ? script->held_since(from_) : from_) - last.latest_arrival(0s);
   cursor.regulars = last.regular_before(since - rounding_of(cursor));
-  std::vector<Arrival> next_hops;
-  for (const SensorIndex sensor : members_of(cursor)) {
-    const std::span<const Hop> hops = fleet_[sensor].hops();
-    hops_taken_[sensor] =
+  std::vector<NextHop> next_hops;
+  for (std::uint32_t place = cursor.first; Member & member : members_of(cursor)) {
+    const std::span<const Hop> hops = fleet_[member.sensor].hops();
+    member.hops_taken =
         static_cast<Number>(std::ranges::lower_bound(hops, since, {}, &Hop::taken) - hops.begin());
-    next_hops.push_back(next_hop_of(sensor, cursor.cohort));
+    next_hops.push_back(next_hop_of(place++));
   }
-  std::ranges::make_heap(next_hops, is_later);
-  // Hops that are all past still shift a sensor's numbers.
-  const auto has_hops = [&](SensorIndex sensor) { return !fleet_[sensor].hops().empty(); };
-  if (std::ranges::any_of(members_of(cursor), has_hops)) {
+  std::ranges::make_heap(next_hops, std::greater());
+  if (next_hops.front().taken != forever) {
     cursor.next_hop = static_cast<std::uint32_t>(hops_.size());
     hops_.insert(hops_.end(), next_hops.begin(), next_hops.end());
   }
@@ -135,19 +122,20 @@ Duration Feed::rounding_of(const Cursor& cursor) const {
   return cursor.sensors > 1 && cohort(cursor.cohort).kind.timing == Cadence::offset ? 2ns : 0ns;
 }
 
-Arrival Feed::next_hop_of(SensorIndex sensor, std::uint32_t cohort) const {
-  const std::span<const Hop> left = fleet_[sensor].hops().subspan(hops_taken_[sensor]);
-  return left.empty() ? no_hop : Arrival{sensor, left[0].number, left[0].taken, {}, cohort, 1};
+Feed::NextHop Feed::next_hop_of(std::uint32_t member) const {
+  const std::span<const Hop> left =
+      fleet_[members_[member].sensor].hops().subspan(members_[member].hops_taken);
+  return left.empty() ? NextHop() : NextHop{left[0].taken, member, left[0].number};
 }
 
 void Feed::send_hop(const Cursor& cursor) {
-  const std::span<Arrival> heap = std::span(hops_).subspan(cursor.next_hop, cursor.sensors);
-  std::ranges::pop_heap(heap, is_later);
-  const Arrival hop = heap.back();
-  ++hops_taken_[hop.sensor];
-  heap.back() = next_hop_of(hop.sensor, cursor.cohort);
-  std::ranges::push_heap(heap, is_later);
-  depart({&hop.sensor, 1}, hop, false);
+  const std::span<NextHop> heap = std::span(hops_).subspan(cursor.next_hop, cursor.sensors);
+  std::ranges::pop_heap(heap, std::greater());
+  const NextHop hop = heap.back();
+  ++members_[hop.member].hops_taken;
+  heap.back() = next_hop_of(hop.member);
+  std::ranges::push_heap(heap, std::greater());
+  send_with_care(members_[hop.member].sensor, hop.number, hop.taken, cursor.cohort, true);
 }
 
 void Feed::aim(Cursor& cursor, const SimulatedSensor& sensor) const {
@@ -189,7 +177,6 @@ void Feed::send_due() {
     }
     next_due_ = std::min(next_due_, block_due_[block]);
   }
-  send_departures();
 }
 
 // Returns when the block is next due.
@@ -198,7 +185,7 @@ Elapsed Feed::advance(std::span<Cursor> block) {
   Elapsed due = forever;
   for (Cursor& cursor : block) {
     for (std::size_t turn = 0; cursor.due <= horizon && turn < turns_max_; ++turn) {
-      const SimulatedSensor& first = fleet_[members_[cursor.first]];
+      const SimulatedSensor& first = fleet_[members_[cursor.first].sensor];
       send_next(cursor, first);
       aim(cursor, first);
     }
@@ -211,26 +198,28 @@ void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
   if (hops_[cursor.next_hop].taken == cursor.taken) return send_hop(cursor);
   if (cursor.in_step && cursor.due >= from_ && cursor.due == first.earliest_arrival(cursor.taken)) {
     send_in_step(cursor);
+  } else if (rounding_of(cursor) > 0ns) {
+    depart(cursor, [cohort = first.cohort(), regulars = cursor.regulars](const Member& member) {
+      return cohort.after(regulars + member.phase);
+    });
   } else {
-    const Elapsed taken = rounding_of(cursor) > 0ns ? by_phase : cursor.taken;
-    depart(members_of(cursor), {0, cursor.regulars, taken, {}, cursor.cohort},
-           cursor.next_hop != 0);
+    depart(cursor, [taken = cursor.taken](const Member& /*member*/) { return taken; });
   }
   ++cursor.regulars;
 }
 
 [[gnu::noinline]] void Feed::send_in_step(Cursor cursor) {
-  send_departures();
   while (next_in_flight_ <= cursor.due) land(cursor.due);  // A hop may have come first.
-  const Number* const hops_taken = hops_taken_.data();
   given_ += cursor.sensors;
-  for (const SensorIndex *sensor = &members_[cursor.first], *end = sensor + cursor.sensors;
-       sensor < end;) {
-    const std::size_t count = std::min<std::size_t>(end - sensor, arrived_.size() - arrived_count_);
-    for (Arrival& record : std::span(arrived_).subspan(arrived_count_, count)) {
-      const Number number = cursor.regulars + hops_taken[*sensor];
-      record = {*sensor++, number, cursor.taken, cursor.due, cursor.cohort};
+  for (std::span<const Member> rest = members_of(cursor); !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), arrived_.size() - arrived_count_);
+    for (Arrival* record = &arrived_[arrived_count_]; const Member& member : rest.first(count)) {
+      const Number number = cursor.regulars + member.hops_taken;
+      place({member.sensor, number, nth(member.seed, number), cursor.taken, cursor.due,
+             cursor.cohort},
+            *record++);
     }
+    rest = rest.subspan(count);
     arrived_count_ += count;
     if (arrived_count_ == arrived_.size()) hand_over();
   }
@@ -238,88 +227,70 @@ void Feed::send_next(Cursor& cursor, const SimulatedSensor& first) {
 
 // ---- Records whose path is a matter of chance ----
 
-void Feed::depart(std::span<const SensorIndex> sensors, const Arrival& each, bool adds_hops) {
-  Departures& all = departures_;
-  while (!sensors.empty()) {
-    if (all.count == arrivals_at_once || all.cohort != each.cohort) send_departures();
-    all.cohort = each.cohort;
-    const std::size_t first = all.count;
-    const std::size_t count = std::min(sensors.size(), arrivals_at_once - first);
-    std::copy_n(sensors.begin(), count, &all.sensor[first]);
-    std::fill_n(&all.number[first], count, each.number);
-    std::fill_n(&all.hops[first], count, each.hops);
-    std::fill_n(&all.taken[first], count, each.taken.count());
-    for (std::size_t nth = 0; adds_hops && nth < count; ++nth)
-      all.number[first + nth] += hops_taken_[sensors[nth]];
-    all.count += count;
-    sensors = sensors.subspan(count);
-  }
+[[gnu::noinline]] void Feed::Slot::grow() {
+  const std::ptrdiff_t count = end - records.data();
+  records.resize(records.size() + records.size() / 2 + 16);
+  end = records.data() + count;
+  room_end = records.data() + records.size();
 }
 
-// Gives the first arrival. It goes on to the end of a whole vector.
-VECTORISED Elapsed Feed::draw_paths(Departures& __restrict departures) const {
-  const Cohort& its_cohort = cohort(departures.cohort);
-  const Elapsed::rep from = from_.count();
-  const Elapsed::rep until = until_.count();
-  const std::size_t count = departures.count;
-  for (std::size_t row = 0; row < (count + 7) / 8 * 8; ++row) {
-    const SimulatedSensor sensor(its_cohort, static_cast<SensorIndex>(departures.sensor[row]));
-    const auto number = static_cast<Number>(departures.number[row]);
-    const Elapsed::rep own = its_cohort.after(number + sensor.phase()).count();
-    const Elapsed::rep given = departures.taken[row];
-    const Elapsed::rep taken = std::max(given, own & given >> 63);
-    const Elapsed::rep arrival = taken + sensor.path(number).count();
-    departures.taken[row] = taken;
-    departures.arrival[row] = arrival;
-    const std::uint64_t lost = sensor.lost(number) ? 1 : 0;
-    const std::uint64_t repeated = sensor.repeated(number) ? 1 : 0;
-    departures.has_mishap[row] =
-        lost + repeated +
-        (static_cast<std::uint64_t>((arrival - from) | (until - 1 - taken)) >> 63);
-  }
-  Elapsed::rep first = forever.count();
-  for (std::size_t row = 0; row < count; ++row) first = std::min(first, departures.arrival[row]);
-  return Elapsed{first};
+[[gnu::always_inline]] inline void Feed::Slot::add(const Arrival& record) {
+  if (end == room_end) [[unlikely]]
+    grow();
+  Arrival* const room = end++;
+  __builtin_prefetch(room + 8, 1);
+  place(record, *room);
 }
 
-[[gnu::flatten]] void Feed::send_departures() {
-  Departures& all = departures_;
-  if (all.count == 0) return;
-  const Elapsed first = draw_paths(all);
-  const bool is_scripted = cohort(all.cohort).script != nullptr;
-  if (!is_scripted) next_in_flight_ = std::min(next_in_flight_, std::max(first, from_));
-  given_ += all.count;
-  for (std::size_t row = 0, count = std::exchange(all.count, 0); row < count; ++row) {
-    const auto record = [&] {
-      return Arrival{static_cast<SensorIndex>(all.sensor[row]),
-                     static_cast<Number>(all.number[row]),
-                     Elapsed{all.taken[row]},
-                     Elapsed{all.arrival[row]},
-                     all.cohort,
-                     static_cast<std::uint32_t>(all.hops[row])};
-    };
-    const bool has_mishap = all.has_mishap[row] != 0;
-    is_scripted || has_mishap ? send_with_care(record(), has_mishap) : fly(record());
+// What the loop reads is in locals, since its stores might otherwise change any member.
+template <class Taken>
+[[gnu::noinline]] void Feed::depart(const Cursor& cursor, Taken taken_by) {
+  const Cohort& its_cohort = cohort(cursor.cohort);
+  const Hazards hazards = its_cohort.hazards;
+  const Number regulars = cursor.regulars;
+  const std::uint32_t cohort_index = cursor.cohort;
+  // A period's margin covers every phase.
+  const bool is_plain = its_cohort.script == nullptr && cursor.due >= from_ &&
+                        cursor.taken + its_cohort.after(2) < until_;
+  Slot* const slots = in_flight_.data();
+  const std::size_t slot_mask = slot_mask_;
+  Elapsed first = forever;
+  given_ += cursor.sensors;
+  for (const Member& member : members_of(cursor)) {
+    __builtin_prefetch(&member + 16);
+    const Number number = regulars + member.hops_taken;
+    const std::uint64_t draw = nth(member.seed, number);
+    const Elapsed taken = taken_by(member);
+    if (!is_plain || !hazards.is_sound(draw)) [[unlikely]] {
+      send_with_care(member.sensor, number, taken, cohort_index, false);
+      continue;
+    }
+    const Elapsed arrival = taken + member.delay + hazards.jitter(draw);
+    first = std::min(first, arrival);
+    slots[static_cast<std::size_t>(arrival.count()) / slot_length.count() & slot_mask].add(
+        {member.sensor, number, draw, taken, arrival, cohort_index});
   }
+  next_in_flight_ = std::min(next_in_flight_, first);
 }
 
-[[gnu::noinline]] void Feed::send_with_care(Arrival record, bool has_mishap) {
-  if (record.taken >= until_) return;
-  const SimulatedSensor& sensor = fleet_[record.sensor];
-  const Script* const script = cohort(record.cohort).script;
-  if (script != nullptr) record.arrival = script->release(record.arrival);
+[[gnu::noinline]] void Feed::send_with_care(SensorIndex index, Number number, Elapsed taken,
+                                            std::uint32_t cohort, bool is_hop) {
+  if (taken >= until_) return;
+  const SimulatedSensor& sensor = fleet_[index];
+  const Script* const script = sensor.cohort().script;
+  Arrival record{index, number, sensor.draw(number), taken, sensor.arrival(number, taken), cohort};
+  record.hops = is_hop ? 1 : 0;
   const bool held_past_the_end =
       script != nullptr && record.arrival > sensor.latest_arrival(until_);
-  const bool is_unsent = (has_mishap && sensor.lost(record.number)) ||
-                         (script != nullptr && script->is_silent(record.taken));
-  if (held_past_the_end || (is_unsent && record.hops == 0)) {
+  const bool is_unsent = sensor.lost(number) || (script != nullptr && script->is_silent(taken));
+  if (held_past_the_end || (is_unsent && !is_hop)) {
     place(record, lost_.emplace_back());
   } else if (record.arrival >= from_) {
     next_in_flight_ = std::min(next_in_flight_, record.arrival);
-    fly(record);
-    if (!has_mishap || !sensor.repeated(record.number)) return;
-    record.arrival += sensor.echo(record.number);
-    fly(record);
+    in_flight_[slot_at(record.arrival)].add(record);
+    if (!sensor.repeated(number)) return;
+    record.arrival += sensor.echo(number);
+    in_flight_[slot_at(record.arrival)].add(record);
   }
 }
 
@@ -327,17 +298,16 @@ std::size_t Feed::slot_at(Elapsed time) const {
   return static_cast<std::size_t>(time.count()) / slot_length.count() & slot_mask_;
 }
 
-[[gnu::always_inline]] inline void Feed::fly(const Arrival& record) {
-  place(record, in_flight_[slot_at(record.arrival)].emplace_back());
-}
-
 void Feed::land(Elapsed through) {
   const Elapsed slot_end = (next_in_flight_ / slot_length + 1) * slot_length;
   const Elapsed horizon = std::min(through, slot_end - 1ns);
-  std::vector<Arrival>& slot = in_flight_[slot_at(next_in_flight_)];
+  Slot& landing = in_flight_[slot_at(next_in_flight_)];
+  const std::span<Arrival> slot(landing.records.data(), landing.end);
   std::size_t kept = 0;
-  if (slot.size() >= arrivals_at_once / 2 &&
-      std::ranges::all_of(slot, [&](const Arrival& record) { return record.arrival <= horizon; })) {
+  if (slot.size() >= arrivals_at_once / 2 && std::ranges::all_of(slot, [&](const Arrival& record) {
+        __builtin_prefetch(&record + 32);
+        return record.arrival <= horizon;
+      })) {
     hand_over();
     for (std::span<const Arrival> rest = slot; !rest.empty();) {
       const std::size_t count = std::min(rest.size(), arrivals_at_once);
@@ -359,9 +329,11 @@ void Feed::land(Elapsed through) {
     }
     arrived_count_ = count;
   }
-  slot.resize(kept);
-  next_in_flight_ = kept > 0 ? std::ranges::min(slot, {}, &Arrival::arrival).arrival : forever;
-  for (Elapsed time = slot_end; time < next_in_flight_ && &in_flight_[slot_at(time)] != &slot;
+  landing.end = slot.data() + kept;
+  next_in_flight_ = forever;
+  for (const Arrival& record : slot.first(kept))
+    next_in_flight_ = std::min(next_in_flight_, record.arrival);
+  for (Elapsed time = slot_end; time < next_in_flight_ && &in_flight_[slot_at(time)] != &landing;
        time += slot_length) {
     if (!in_flight_[slot_at(time)].empty()) next_in_flight_ = time;
   }

@@ -2,6 +2,7 @@
 // and the record's number, so that the checker need not remember what was sent.
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <memory>
 
@@ -28,6 +29,38 @@ struct Hop {
 constexpr std::size_t pattern_count = 256;  // See `make_poisson_patterns`.
 constexpr std::size_t pattern_length = 256;
 
+// What a path does to a record. That follows from the record's draw, as its values do.
+class Hazards {
+ public:
+  explicit Hazards(const SensorClass& kind)
+      : least_(kind.jitter.least),
+        span_((kind.jitter.most - kind.jitter.least).count()),
+        lost_below_(bound_for(kind.loss)),
+        repeated_from_(bound_for(kind.loss * (1 - kind.duplicates))),
+        sound_from_(bound_for(kind.loss + kind.duplicates * (1 - kind.loss))) {}
+
+  Duration jitter(std::uint64_t draw) const {
+    return least_ + Duration{static_cast<std::int64_t>(__uint128_t{draw} * span_ >> 64)};
+  }
+
+  // The two overlap by just as much as makes them independent.
+  bool loses(std::uint64_t draw) const { return luck(draw) < lost_below_; }
+  bool repeats(std::uint64_t draw) const { return luck(draw) >= repeated_from_ && !is_sound(draw); }
+  bool is_sound(std::uint64_t draw) const { return luck(draw) >= sound_from_; }
+
+ private:
+  static std::uint64_t luck(std::uint64_t draw) { return std::rotl(draw, 32); }
+  static std::uint64_t bound_for(double chance) {
+    return chance < 1 ? static_cast<std::uint64_t>(chance * 0x1p64) : UINT64_MAX;
+  }
+
+  Duration least_;
+  std::uint64_t span_;
+  std::uint64_t lost_below_;
+  std::uint64_t repeated_from_;
+  std::uint64_t sound_from_;
+};
+
 // What the sensors of one class, at which the same events aim, have in common.
 struct Cohort {
   const SensorClass& kind;
@@ -35,14 +68,13 @@ struct Cohort {
   std::span<const float> poisson_patterns;
   std::uint64_t scenario_seed = 0;
   double period_ns = 1e9 / kind.rate;
+  Hazards hazards{kind};
 
   Elapsed after(double periods) const {
     return Elapsed{static_cast<std::int64_t>(periods * period_ns)};
   }
 };
 
-// Drawing many sensors afresh at once is quicker than fetching them from memory, so a gateway does
-// that for its records. Only those that the fleet keeps know their gateway and their hops.
 class alignas(64) SimulatedSensor {
  public:
   SimulatedSensor(const Cohort& cohort, SensorIndex index, std::uint32_t gateway = 0)
@@ -51,16 +83,14 @@ class alignas(64) SimulatedSensor {
     seed_ = dice.bits();
     offset_ = kind().clock_offset.at(dice.uniform());
     drift_ = kind().clock_drift_ppm.at(dice.uniform()) * 1e-6;
-    // This is worked out in vectors, so it must have no branch.
-    const std::uint64_t has_phase = kind().timing == Cadence::offset ? 1 : 0;
-    phase_ = fraction(Dice(dice).bits() & -has_phase);
-    dice.skip(has_phase);
+    phase_ = kind().timing == Cadence::offset ? dice.uniform() : 0;
     delay_ = kind().delay.at(dice.uniform());
   }
 
   const Cohort& cohort() const { return *cohort_; }
   const SensorClass& kind() const { return cohort_->kind; }
   std::uint32_t gateway() const { return gateway_; }
+  std::uint64_t seed() const { return seed_; }
   double phase() const { return phase_; }
   Duration delay() const { return delay_; }
   bool always_locked() const { return kind().locked && script() == nullptr; }
@@ -103,12 +133,8 @@ class alignas(64) SimulatedSensor {
 
   // What the sensor's clock shows at `time`, and what it says of that clock.
   Elapsed clock_at(Elapsed time) const {
-    return (drift_ == 0 ? time + offset_ : drifted(time)) + clock_error(time);
-  }
-  // This and `path` are worked out in vectors, so they must have no branch.
-  Elapsed drifted(Elapsed time) const {
     const auto drift = static_cast<std::int64_t>(static_cast<double>(time.count()) * drift_);
-    return time + offset_ + Duration{drift};
+    return time + offset_ + Duration{drift} + clock_error(time);
   }
   Duration clock_error(Elapsed time) const {
     return script() != nullptr ? script()->clock_error(time) : 0ns;
@@ -121,10 +147,7 @@ class alignas(64) SimulatedSensor {
 
   // When the record reaches its gateway, given when it was taken.
   Elapsed arrival(Number number, Elapsed time) const {
-    return release(time + (kind().jitter.most == 0ns ? delay_ : path(number)));
-  }
-  Duration path(Number number) const {
-    return delay_ + kind().jitter.at(chance(Chance::jitter, number));
+    return release(time + delay_ + cohort_->hazards.jitter(draw(number)));
   }
   Elapsed earliest_arrival(Elapsed time) const {
     return release(time + delay_ + kind().jitter.least);
@@ -134,17 +157,15 @@ class alignas(64) SimulatedSensor {
   Elapsed latest_arrival(Elapsed time) const { return time + delay_ + kind().jitter.most; }
 
   // Unless it is a hop, whose token comes from the gateway that took it.
-  bool lost(Number number) const { return chance(Chance::loss, number) < kind().loss; }
+  bool lost(Number number) const { return cohort_->hazards.loses(draw(number)); }
 
   // Whether a second copy arrives, and how long after the first.
-  bool repeated(Number number) const {
-    return chance(Chance::duplicate, number) < kind().duplicates;
-  }
+  bool repeated(Number number) const { return cohort_->hazards.repeats(draw(number)); }
   Duration echo(Number number) const {
     return Between<Duration>{0ms, kind().jitter.most + 1ms}.at(chance(Chance::echo, number));
   }
 
-  // All the values of a record follow from its class and this.
+  // The values and the path of a record follow from its class and this.
   std::uint64_t draw(Number number) const { return nth(seed_, number); }
 
   // Fills `kind().values_size()` bytes.
@@ -158,7 +179,7 @@ class alignas(64) SimulatedSensor {
   void set_hops(std::vector<Hop> hops);
 
  private:
-  enum class Chance : std::uint8_t { jitter = 1, loss, duplicate, echo, pattern };
+  enum class Chance : std::uint8_t { echo = 4, pattern };
 
   double chance(Chance of, Number number) const {
     return fraction(nth(seed_ + static_cast<std::uint64_t>(of), number));

@@ -20,36 +20,13 @@ constexpr Duration wake_up_step = 250us;
 constexpr std::size_t ack_sampling = 31;
 constexpr std::size_t acks_few = 256;
 
-constexpr std::size_t lanes = 8;
+template <class T>
+bool is_zero(const Between<T>& range) {
+  return range.least == T{} && range.most == T{};
+}
 
-// Some records of one cohort, in columns.
-struct Readings {
-  template <class T>
-  using Column = std::array<T, Feed::arrivals_at_once + lanes>;
-
-  void add(const Arrival& record) {
-    sensors[count] = record.sensor;
-    draws[count] = record.number;
-    times[count++] = record.taken.count();
-  }
-
-  std::uint32_t count = 0;
-  Column<std::uint64_t> sensors;
-  Column<std::uint64_t> draws;  // Until they are taken, their numbers.
-  Column<Elapsed::rep> times;   // Until they are taken, in true time.
-};
-
-VECTORISED void take(const Cohort& cohort, Readings& __restrict readings) {
-  const std::size_t count = readings.count;
-  // It goes on to the end of a whole vector.
-  std::fill_n(&readings.sensors[count], lanes, 0);
-  std::fill_n(&readings.draws[count], lanes, 0);
-  std::fill_n(&readings.times[count], lanes, 0);
-  for (std::size_t row = 0; row < (count + lanes - 1) / lanes * lanes; ++row) {
-    const SimulatedSensor sensor(cohort, static_cast<SensorIndex>(readings.sensors[row]));
-    readings.draws[row] = sensor.draw(static_cast<Number>(readings.draws[row]));
-    readings.times[row] = sensor.drifted(Elapsed{readings.times[row]}).count();
-  }
+bool is_short(const SensorClass& kind) {
+  return kind.blob == 0 && kind.channels <= channels_at_once;
 }
 
 // Tickets are arrivals. Gives the earliest, and how many are before the bound.
@@ -144,7 +121,7 @@ Result<> SimulatedGateway::start(Instant origin, Elapsed until) {
   }
   until_ = until;
   next_arrival_ = std::max(clock_.now() - origin, Elapsed{});
-  values_.resize(offers_.size() * values_size_max_);
+  values_.resize(offers_.size() * values_size_max_ + channels_at_once * sizeof(float));
   return gateway_->add_source(*this);
 }
 
@@ -156,15 +133,55 @@ Instant SimulatedGateway::true_time_of(Instant gateway_clock) {
   return gateway_clock + std::ranges::min(clock_errors_);
 }
 
+// On a rough path the cohorts are well mixed, so nothing here is done for a stretch of one.
+VECTORISED void SimulatedGateway::make_offers(std::span<const Arrival> arrived, Elapsed now) {
+  const SensorId* const ids = ids_.all().data();
+  const Recipe* const recipes = recipes_.data();
+  const std::uint32_t session = start_->session();
+  const SensorTime origin = start_->sensor_time(0s);
+  std::uint8_t* values = values_.data();
+  std::uint32_t unusual = 0;
+  for (Offer* offer = offers_.data(); const Arrival& record : arrived) {
+    const Recipe recipe = recipes[record.cohort];
+    offer->key = {ids[record.sensor], session, record.number};
+    offer->time = origin + record.taken;
+    offer->flags = 0;
+    offer->values = {values, recipe.values_size};
+    offer->ticket = static_cast<std::uint64_t>(record.arrival.count());
+    offer->waited = now - record.arrival;
+    fill_channels(record.draw, 0, values);  // The next record overwrites what is too much.
+    values += recipe.values_size;
+    if ((recipe.is_unusual | record.hops) != 0) [[unlikely]] {
+      __builtin_prefetch(&fleet_[record.sensor]);
+      unusual_[unusual++] = static_cast<std::uint8_t>(offer - offers_.data());
+    }
+    ++offer;
+  }
+  unusual_count_ = unusual;
+}
+
+void SimulatedGateway::start_feed(Elapsed from) {
+  feed_.emplace(fleet_, fleet_.sensors_of(index_), from, until_);
+  for (const Cohort* cohort : feed_->cohorts()) {
+    const SensorClass& kind = cohort->kind;
+    const bool is_usual = cohort->script == nullptr && kind.locked && is_zero(kind.clock_offset) &&
+                          is_zero(kind.clock_drift_ppm) && is_short(kind);
+    recipes_.push_back({static_cast<std::uint32_t>(kind.values_size()), is_usual ? 0U : 1U});
+  }
+}
+
 Source::Progress SimulatedGateway::poll(Instant now, Intake& intake) {
   const Elapsed elapsed = true_time_of(now) - start_->origin();
-  if (!feed_) feed_.emplace(fleet_, fleet_.sensors_of(index_), elapsed, until_);
+  if (!feed_) start_feed(elapsed);
 
   tell_of_absences(elapsed, intake);
   SampledCpu::Stretch stretch(offering_cpu_);
   feed_->take(elapsed, [&](std::span<const Arrival> arrived) {
-    for (std::size_t made = 0; made < arrived.size();) made = make_offers(arrived, made, elapsed);
+    make_offers(arrived, elapsed);
+    const std::span unusual = std::span(unusual_).first(unusual_count_);
+    for (const std::uint8_t row : unusual) finish_offer(arrived[row], row);
     stretch.leave_out([&] { intake.offer(std::span(offers_).first(arrived.size())); });
+    for (const std::uint8_t row : unusual) offers_[row].causes = {};
   });
   note_lost(feed_->take_lost());
 
@@ -193,44 +210,14 @@ void SimulatedGateway::tell_of_absences(Elapsed now, Intake& intake) {
   }
 }
 
-// From `first` on, for as long as the sensors are of one cohort. Returns where that ends.
-std::size_t SimulatedGateway::make_offers(std::span<const Arrival> arrived, std::size_t first,
-                                          Elapsed now) {
-  const std::uint32_t cohort_index = arrived[first].cohort;
-  const std::span<const SensorId> ids = ids_.all();
-  Readings readings;  // NOLINT(*-member-init)
-  for (const Arrival& record : arrived.subspan(first)) {
-    if (record.cohort != cohort_index) break;
-    readings.add(record);
-    __builtin_prefetch(&ids[record.sensor]);
-  }
-  const Cohort& cohort = feed_->cohort(cohort_index);
-  take(cohort, readings);
-  std::uint8_t* const values = &values_[first * values_size_max_];
-  fill_values(cohort.kind, std::span(readings.draws).first(readings.count), values);
-
-  const SimulatedSensor any(cohort, 0);
-  const bool is_scripted = any.is_scripted();
-  const std::uint32_t flags = any.flags_at(0s);
-  const std::size_t size = cohort.kind.values_size();
-  const std::uint32_t session = start_->session();
-  const SensorTime origin = start_->sensor_time(0s);
-  for (std::size_t index = 0, row = first; index < readings.count; ++index, ++row) {
-    const Arrival& record = arrived[row];
-    Offer& offer = offers_[row];
-    offer.key = {ids[record.sensor], session, record.number};
-    offer.time = origin + Elapsed{readings.times[index]};
-    offer.flags = flags;
-    if (is_scripted) [[unlikely]] {
-      offer.time += any.clock_error(record.taken);
-      offer.flags = any.flags_at(record.taken);
-    }
-    offer.values = {values + index * size, size};
-    offer.causes = record.hops > 0 ? causes_of(record, causes_[row]) : std::span<const Token>();
-    offer.ticket = static_cast<std::uint64_t>(record.arrival.count());
-    offer.waited = now - record.arrival;
-  }
-  return first + readings.count;
+void SimulatedGateway::finish_offer(const Arrival& record, std::size_t row) {
+  Offer& offer = offers_[row];
+  const SimulatedSensor& sensor = fleet_[record.sensor];
+  offer.time = start_->sensor_time(sensor.clock_at(record.taken));
+  offer.flags = sensor.flags_at(record.taken);
+  if (!is_short(sensor.kind()))
+    fill_values(sensor.kind(), record.draw, &values_[offer.values.data() - values_.data()]);
+  if (record.hops > 0) offer.causes = causes_of(record, causes_[row]);
 }
 
 std::span<const Token> SimulatedGateway::causes_of(const Arrival& record, Token& room) const {

@@ -55,13 +55,21 @@ class SimulatedGateway : private Source {
   Duration simulator_cpu() const { return offering_cpu_.total() + counting_cpu_.total(); }
 
  private:
+  // How the offers of one cohort are made.
+  struct Recipe {
+    std::uint32_t values_size;
+    std::uint32_t is_unusual;  // Its clocks may be wrong, or its values are long.
+  };
+
   SimulatedGateway(const Fleet& fleet, std::span<const SensorId> ids, std::uint32_t index,
                    const TrueClock& clock)
       : fleet_(fleet), index_(index), clock_(clock), ids_({ids.begin(), ids.end()}) {}
 
   Instant true_time_of(Instant gateway_clock);
   Progress poll(Instant now, Intake& intake) override;
-  std::size_t make_offers(std::span<const Arrival> arrived, std::size_t first, Elapsed now);
+  void start_feed(Elapsed from);
+  void make_offers(std::span<const Arrival> arrived, Elapsed now);
+  void finish_offer(const Arrival& record, std::size_t row);
   std::span<const Token> causes_of(const Arrival& record, Token& room) const;
   void tell_of_absences(Elapsed now, Intake& intake);
   void note_lost(std::span<const Arrival> lost);
@@ -85,6 +93,10 @@ class SimulatedGateway : private Source {
   std::vector<std::pair<SensorIndex, bool>> silenced_;  // At some time; with whether it is away.
   std::array<Offer, Feed::arrivals_at_once> offers_;
   std::array<Token, Feed::arrivals_at_once> causes_;
+  std::array<std::uint8_t, Feed::arrivals_at_once>
+      unusual_{};  // Rows that must be finished singly.
+  std::size_t unusual_count_ = 0;
+  std::vector<Recipe> recipes_;
   Bytes values_;
   SampledCpu offering_cpu_;
 

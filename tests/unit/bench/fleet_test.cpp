@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bitset>
 #include <cmath>
 #include <map>
 
@@ -99,6 +100,7 @@ Fed feed_all(const Fleet& fleet, Elapsed from, Elapsed until) {
         const SimulatedSensor& sensor = fleet[record.sensor];
         ASSERT_TRUE(record.arrival <= now && record.arrival > now - 170us);
         ASSERT_EQ(record.taken, sensor.taken(record.number));
+        ASSERT_EQ(record.draw, sensor.draw(record.number));
         ASSERT_EQ(record.hops == 1, sensor.hop(record.number) != nullptr);
         const Duration after = record.arrival - sensor.arrival(record.number, record.taken);
         ASSERT_TRUE(after == 0ns || after == sensor.echo(record.number));
@@ -168,17 +170,42 @@ TEST(Feed, OneThatStartsDuringAHoldGivesAllThatWasHeld) {
   EXPECT_EQ(feed_all(fleet, 300ms, 600ms).arrived.size(), 3 * held_and_later);
 }
 
-TEST(Values, ManyAtOnceAreTheSameAsOneAtATime) {
-  for (const std::uint32_t channels : {3, 6, 14}) {
-    const SensorClass kind{.channels = channels};
-    std::vector<std::uint64_t> draws;
-    Bytes singly(21 * kind.values_size());
-    for (std::size_t row = 0; row < 21; ++row) {
-      fill_values(kind, draws.emplace_back(nth(1, row)), &singly[row * kind.values_size()]);
+// Every bit of noise is as often set as clear, whatever any other bit of the record is.
+TEST(Values, HaveEighteenIndependentBitsOfNoiseInEachChannel) {
+  constexpr std::size_t records = 4096;
+  const SensorClass kind{.channels = 14};
+  std::vector<std::bitset<records>> bits(8 * kind.values_size());
+  Bytes values(kind.values_size());
+  for (std::size_t row = 0; row < records; ++row) {
+    fill_values(kind, nth(1, row), values.data());
+    for (std::size_t bit = 0; bit < bits.size(); ++bit)
+      bits[bit][row] = (values[bit / 8] >> bit % 8 & 1) != 0;
+  }
+  for (std::size_t bit = 0; bit < bits.size(); ++bit) {
+    if (bit % 32 >= 18) {
+      EXPECT_TRUE(bits[bit].all() || bits[bit].none());
+      continue;
     }
-    Bytes together(singly.size());
-    fill_values(kind, draws, together.data());
-    EXPECT_EQ(together, singly);
+    EXPECT_NEAR(bits[bit].count(), records / 2, 180);
+    for (std::size_t other = 0; other < bit; ++other)
+      ASSERT_NEAR((bits[bit] ^ bits[other]).count(), records / 2, 180) << bit << " " << other;
+  }
+}
+
+TEST(Fleet, LossesRepeatsAndJitterComeAtTheirRatesAndIndependently) {
+  const Fleet fleet(scenario_of(
+      "sensors = [{count = 1, jitter = ['1ms', '3ms'], loss = 0.1, duplicates = 0.2}]"));
+  const SimulatedSensor& sensor = fleet[0];
+  constexpr Number records = 200'000;
+  std::map<std::tuple<bool, bool, std::int64_t>, int> counts;
+  for (Number number = 0; number < records; ++number)
+    ++counts[{sensor.lost(number), sensor.repeated(number), sensor.arrival(number, 0s) / 500us}];
+  ASSERT_EQ(counts.size(), 16);
+  for (const auto& [what, count] : counts) {
+    const auto [lost, repeated, quarter] = what;
+    const double expected = records * (lost ? 0.1 : 0.9) * (repeated ? 0.2 : 0.8) / 4;
+    EXPECT_NEAR(count, expected, 5 * std::sqrt(expected));
+    EXPECT_TRUE(quarter >= 2 && quarter < 6);
   }
 }
 
