@@ -111,7 +111,7 @@ void AckedVerdicts::make_room(std::vector<Entry>& entries, bool half_are_old) {
   context_.acked_verdict_bytes += entries.capacity() * sizeof(Entry);
 }
 
-void AckedVerdicts::add_contents(std::uint32_t index, const Streak& streak) {
+[[gnu::noinline]] void AckedVerdicts::add_contents(std::uint32_t index, const Streak& streak) {
   std::vector<std::uint64_t>& contents = contents_[index];
   for (std::uint32_t nth = 0; nth < streak.count; ++nth) {
     if (contents.size() == contents.capacity()) make_room(contents, false);
@@ -126,7 +126,8 @@ bool AckedVerdicts::has_content(std::uint32_t index, const Key& key, std::uint64
   return std::find(contents.rbegin(), contents.rend(), mixed(key, content)) != contents.rend();
 }
 
-void AckedVerdicts::add(const BatchView& batch, const Sensors& sensors, bool with_contents) {
+[[gnu::flatten]] void AckedVerdicts::add(const BatchView& batch, const Sensors& sensors,
+                                         bool with_contents) {
   latest_.resize(sensors.size());
   earlier_.resize(sensors.size());
   if (with_contents) contents_.resize(sensors.size());
@@ -137,7 +138,7 @@ void AckedVerdicts::add(const BatchView& batch, const Sensors& sensors, bool wit
     guess = *index + 1;
     __builtin_prefetch(latest_.data() + guess + 16, 1);
     add(*index, streak);
-    if (with_contents) add_contents(*index, streak);
+    if (with_contents) add_contents(*index, Streak(streak));
   });
   const BatchContent& rest = batch.rest();
   for (std::size_t row = 0; row < rest.rejected.size(); ++row) {
@@ -150,7 +151,7 @@ void AckedVerdicts::add(const BatchView& batch, const Sensors& sensors, bool wit
   }
 }
 
-void AckedVerdicts::keep(std::vector<Run>& runs, const Run& run) {
+[[gnu::noinline]] void AckedVerdicts::keep(std::vector<Run>& runs, const Run& run) {
   if (runs.size() == runs.capacity())
     make_room(runs, !runs.empty() && runs[runs.size() / 2].first + span_kept < runs.back().first);
   const std::ptrdiff_t most = run.verdict == Verdict::cause_rejected ? line_max : overtakes_max;

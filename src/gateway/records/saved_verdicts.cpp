@@ -24,21 +24,25 @@ void report_table(Context& context, GroupId group, Instant seal,
 }
 
 // False if too few records fit, and then nothing is told.
-bool report_runs(Context& context, GroupId group, Instant seal, const BatchView& batch,
-                 std::span<const std::uint64_t> tickets) {
+[[gnu::flatten]] bool report_runs(Context& context, GroupId group, Instant seal,
+                                  const BatchView& batch, std::span<const std::uint64_t> tickets) {
   Scratch& scratch = context.scratch;
-  scratch.saved_runs.clear();
+  std::size_t streaks = 0;
+  for (const Sheet& sheet : batch.sheets()) streaks += sheet.size();
+  if (scratch.saved_runs.size() < streaks) scratch.saved_runs.resize(streaks);
+  SavedRun* next_run = scratch.saved_runs.data();
   std::vector<std::pair<Streak, std::size_t>> odd;  // Each with its first row.
   const std::size_t odd_max = tickets.size() / records_per_odd_one;
   std::size_t odd_records = 0;
   std::size_t row = 0;
   batch.for_each_streak({}, [&](const Streak& streak) {
     if (is_saved_as_offered(streak)) [[likely]] {
-      scratch.saved_runs.push_back({{streak.sensor, streak.session, streak.seqs.first},
-                                    streak.count > 1 ? streak.seqs.step : 1,
-                                    streak.count});
+      next_run->first = {streak.sensor, streak.session, streak.seqs.first};
+      next_run->seq_step = streak.count > 1 ? streak.seqs.step : 1;
+      next_run++->count = streak.count;
+      __builtin_prefetch(next_run + 16, 1);
     } else if ((odd_records += streak.count) <= odd_max) {
-      odd.emplace_back(streak, row);
+      odd.emplace_back(Streak(streak), row);
     }
     row += streak.count;
   });
@@ -60,7 +64,7 @@ bool report_runs(Context& context, GroupId group, Instant seal, const BatchView&
   }
   context.answered += tickets.size();
   context.counts.saved += tickets.size();
-  context.setup.options.on_saved({scratch.saved_runs, tickets, group});
+  context.setup.options.on_saved({{scratch.saved_runs.data(), next_run}, tickets, group});
   return true;
 }
 
