@@ -108,9 +108,13 @@ std::optional<Judged> Draft::match(Link& link, const Key& key) const {
   const Part& part = link.rejected() ? rejected_ : saved_;
   const std::size_t row = std::exchange(link, {}).row();
   if (row >= part.table.size()) return std::nullopt;
-  const std::optional<Record> record = part.table.find(row, key, link);
-  if (!record) return std::nullopt;
-  return Judged{*record, &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
+  const Record record = part.table.record(row);
+  if (record.key.sensor != key.sensor) return std::nullopt;
+  if (record.key == key) {
+    return Judged{record, &part == &saved_ ? Verdict::saved : part.verdicts[row], number_};
+  }
+  link = part.table.earlier(row, key);
+  return std::nullopt;
 }
 
 // A lifted stamp is above its base time, so this may overstate the greatest.

@@ -89,8 +89,7 @@ class Draft {
   // A longer batch would save nothing more, and might fill in the middle of its sensors' round.
   bool large() const { return bytes() >= bytes_max / 4 * 3; }
 
-  // The record with this key in the run at `link`. If there is none, moves `link` to the run
-  // before.
+  // The record at `link` if it has this key. Otherwise moves `link` to the one before.
   std::optional<Judged> match(Link& link, const Key& key) const;
 
   // What it saves, rejects and repeats, for the outbox to spool or take back. Base times are in the

@@ -1,7 +1,6 @@
 // Records as a gateway keeps them, numbered in the order in which they came. Evenly spaced records
 // of one sensor form a **run**, which has their keys and times, and becomes a streak of the batch.
-// A run has a stretch of **cells** to itself, one for each record's ticket and values. So all later
-// work is done once for a run, but for the copy of its cells.
+// So each record is a small row and its values, and most later work is done once for a run.
 #pragma once
 
 #include <functional>
@@ -15,8 +14,8 @@
 
 namespace freezeframe::gateway {
 
-// The row in which a record lies, among a stream's drafts. Each run has one to its sensor's record
-// before it. The numbers wrap, so a link may lead astray, and only the key proves a match.
+// The row in which a record lies, among a stream's drafts. Each record has one to its sensor's
+// record before it. The numbers wrap, so a link may lead astray, and only the key proves a match.
 class Link {
  public:
   static constexpr std::uint32_t nowhere = (1 << 15) - 1;
@@ -34,32 +33,38 @@ class Link {
   std::uint32_t bits_ = nowhere;
 };
 
+// A byte for a record's place in its run, and then one for the wobble of each line.
+using RunPlace = std::uint32_t;
+
 // How a sensor's latest run may go on. It lies with the rest of the sensor's state, since reading
 // the run in its table would miss the cache twice. See journal/runs-in-the-gateway.md.
 struct RunEnd {
   using Numbers = OpenStreak::Numbers;
   using Steps = std::array<std::uint32_t, streak_lines>;
-  static constexpr std::uint8_t count_max = 255;
+  static constexpr std::uint32_t count_max = 256;
 
-  // False unless the record is exactly on the lines.
-  [[gnu::always_inline]] bool step_to(std::uint64_t seq, std::uint64_t stamp, std::uint64_t time) {
-    if (seq != last[0] + step[0] || stamp != last[1] + step[1] || time != last[2] + step[2] ||
-        !may_share_a_streak(seq, last[0])) {
-      return false;
-    }
+  // Zero if the record does not fit.
+  [[gnu::always_inline]] RunPlace extend(std::uint64_t seq, std::uint64_t stamp,
+                                         std::uint64_t time) {
+    if (count == count_max || !may_share_a_streak(seq, last[0])) return 0;
+    if (seq != last[0] + step[0] || stamp != last[1] + step[1] || time != last[2] + step[2])
+      return extend_off_the_lines(seq, stamp, time);
     last = {seq, stamp, time};
-    return true;
+    return count++;
   }
+  RunPlace extend_off_the_lines(std::uint64_t seq, std::uint64_t stamp, std::uint64_t time);
+
+  // In place of a run's second place, if that record has changed the steps.
+  static constexpr RunPlace stepped = 1 << 8;
 
   Numbers last{};                                               // On the lines, with no wobble.
   Steps step{1, Line::wobbly_step_min, Line::wobbly_step_min};  // A new run starts with the last's.
   std::uint32_t session = 0;
+  std::uint32_t logical = 0;
   std::uint32_t flags = 0;
   std::uint32_t table = 0;  // See `RunTable::clear`.
-  std::uint32_t cell = 0;   // Where the next one starts.
   std::uint16_t run = 0;
-  std::uint8_t count = count_max;
-  std::uint8_t room = 1;  // In cells. A new run starts with about as many.
+  std::uint16_t count = count_max;
 };
 
 class RunTable {
@@ -76,30 +81,37 @@ class RunTable {
   // The same, but it joins its sensor's latest run if it can. The layout must be that run's.
   [[gnu::always_inline]] std::size_t add_to(RunEnd& end, const Offer& offer, std::uint32_t flags,
                                             Stamp stamp, std::uint32_t layout, Link earlier) {
-    if (size_ >= row_room_) [[unlikely]]
-      make_room(1, 0, 0);
+    if (size_ >= row_room_ || values_size_ + offer.values.size() > values_.size()) [[unlikely]]
+      make_room(1, 0, offer.values.size());
     if (!offer.causes.empty() || (flags & unjudged) != 0) [[unlikely]]
       keep_the_rest(offer, flags);
-    Place place{end.run};
-    if (end.table != serial_ || end.session != offer.key.session || end.flags != flags ||
-        stamp.logical != 0 || earlier.rejected()) {
-      place.run = begin_run(end, offer, flags, stamp, layout, earlier);
-    } else if (end.count >= end.room ||
-               !end.step_to(offer.key.seq, number_of(stamp.instant), number_of(offer.time))) {
-      place = place_off_the_lines(end, offer, stamp.instant, layout, earlier);
+    RunPlace place = 0;
+    if (end.table == serial_ && end.session == offer.key.session && end.flags == flags &&
+        end.logical == stamp.logical && !earlier.rejected()) {
+      place = end.extend(offer.key.seq, number_of(stamp.instant), number_of(offer.time));
+    }
+    std::uint32_t run = end.run;
+    if (place == 0) {
+      run = begin_run(end, offer, flags, stamp, layout, earlier);
+    } else if (place == RunEnd::stepped) [[unlikely]] {
+      runs_[run].step = end.step;
+      place = 1;
     }
     const std::size_t row = size_++;
+    const std::size_t at = values_size_;
     const std::size_t size = offer.values.size();
-    const std::uint64_t ticket = offer.ticket;
-    const std::uint8_t* const values = offer.values.data();
-    std::uint8_t* const cell = cells_.data() + end.cell;
-    end.cell += static_cast<std::uint32_t>(values_at + size);
-    bytes_ += row_bytes + size;
-    rows_[row] = place.run << 8 | end.count++;
-    __builtin_prefetch(cell + 128, 1);
-    store(cell, ticket);
-    store(cell + wobbles_at, place.wobbles);
-    copy_values(cell + values_at, values, size);
+    values_size_ = at + size;
+    Row* const kept = &rows_[row];
+    std::uint8_t* const to = values_.data() + at;
+    // The memory was last used some batches ago, and has left the cache.
+    __builtin_prefetch(kept + 32, 1);
+    __builtin_prefetch(to + 768, 1);
+    kept->run = run;
+    kept->place = place;
+    kept->ticket = offer.ticket;
+    kept->first_byte = static_cast<std::uint32_t>(at);
+    kept->earlier = earlier;
+    copy_values(to, offer.values.data(), size);
     return row;
   }
 
@@ -132,14 +144,29 @@ class RunTable {
   auto sensors() const { return runs() | std::views::transform(&Run::sensor); }  // With repeats.
 
   // About the most that it takes in memory, or encoded.
-  std::size_t bytes() const { return bytes_; }
+  std::size_t bytes() const {
+    return size_ * row_bytes + run_count_ * run_bytes + values_size_ + other_bytes_;
+  }
 
   // It is valid until the table changes.
-  Record record(std::size_t row) const { return record_of(run_of(row), nth_of(row)); }
+  Record record(std::size_t row) const {
+    const Row& kept = rows_[row];
+    const Run& run = runs_[kept.run];
+    return {{run.sensor, run.session, run.at(0, kept.place)},
+            {Instant{Duration(run.at(1, kept.place))}, run.logical},
+            SensorTime{Duration(run.at(2, kept.place))},
+            run.flags,
+            &layouts_->all()[run.layout],
+            {values_.data() + kept.first_byte, layouts_->values_size(run.layout)}};
+  }
 
-  // The record with this key, in the row's run and as far as that row. If there is none, `earlier`
-  // leads to the sensor's record before that run.
-  std::optional<Record> find(std::size_t row, const Key& key, Link& earlier) const;
+  // The sensor's last record before this row that may have the key. A run's keys rise.
+  Link earlier(std::size_t row, const Key& key) const {
+    const Run& run = runs_[rows_[row].run];
+    const bool may_be_in_run = key.session == run.session && key.seq >= run.first[0] &&
+                               key.seq < run.at(0, rows_[row].place);
+    return may_be_in_run ? rows_[row].earlier : run.earlier;
+  }
   bool any_has(std::uint32_t flags) const;
 
   // Calls `visit(offer, stamp, layout)` for each row, in order. It may change the offer.
@@ -160,9 +187,9 @@ class RunTable {
                   kept.flags,
                   kept.values,
                   {causes_.data() + first_cause, cause - first_cause},
-                  load<std::uint64_t>(kept.values.data() - values_at)};
+                  rows_[row].ticket};
       if (row < arrivals_.size()) set_came(offer, arrivals_[row]);
-      visit(offer, kept.stamp.instant, run_of(row).layout);
+      visit(offer, kept.stamp.instant, runs_[rows_[row].run].layout);
     }
   }
 
@@ -195,27 +222,29 @@ class RunTable {
     std::uint32_t logical = 0;
     std::uint32_t flags = 0;
     std::uint32_t layout = 0;
-    Link earlier;            // Of its first record.
-    std::uint32_t cell = 0;  // Where its first one starts.
+    Link earlier;  // Of its first record.
+
+    std::uint64_t at(std::size_t line, RunPlace place) const {
+      return first[line] + std::uint64_t{place & 0xFF} * step[line] +
+             static_cast<std::uint64_t>(wobble_of(place, line));
+    }
   };
 
-  // A byte for each line.
-  using Wobbles = std::uint32_t;
-
-  struct Place {
+  struct Row {
     std::uint32_t run = 0;
-    Wobbles wobbles = 0;
-  };
-
-  // A run's cells.
-  struct Cells {
+    RunPlace place = 0;
+    std::uint64_t ticket = 0;
     std::uint32_t first_byte = 0;
-    std::uint32_t count = 0;
+    Link earlier;
   };
 
-  // A cell starts with the ticket.
-  static constexpr std::size_t wobbles_at = sizeof(std::uint64_t);
-  static constexpr std::size_t values_at = wobbles_at + sizeof(Wobbles);
+  // Where a run lies in its batch.
+  struct Target {
+    std::uint32_t count = 0;
+    std::uint32_t start = 0;       // Among the records.
+    std::uint32_t first_byte = 0;  // In the sheets.
+    std::uint32_t values_size = 0;
+  };
 
   static constexpr std::size_t row_bytes = 40;
   static constexpr std::size_t run_bytes = 28;
@@ -224,74 +253,43 @@ class RunTable {
   static std::uint64_t number_of(Time time) {
     return static_cast<std::uint64_t>(time.time_since_epoch().count());
   }
-  static std::int8_t wobble_of(Wobbles wobbles, std::size_t line) {
-    return static_cast<std::int8_t>(wobbles >> (8 * line));
+  static std::int8_t wobble_of(RunPlace place, std::size_t line) {
+    return static_cast<std::int8_t>(place >> (8 * (line + 1)));
   }
   std::span<const Run> runs() const { return {runs_.data(), run_count_}; }
-  const Run& run_of(std::size_t row) const { return runs_[rows_[row] >> 8]; }
-  std::uint32_t nth_of(std::size_t row) const { return rows_[row] & 0xFF; }
-  std::size_t cell_size(const Run& run) const {
-    return values_at + layouts_->values_size(run.layout);
-  }
-
-  Record record_of(const Run& run, std::uint32_t nth) const {
-    const std::size_t size = cell_size(run);
-    const std::uint8_t* const cell = cells_.data() + run.cell + nth * size;
-    const auto at = [&, wobbles = load<Wobbles>(cell + wobbles_at)](std::size_t line) {
-      return run.first[line] + std::uint64_t{nth} * run.step[line] +
-             static_cast<std::uint64_t>(wobble_of(wobbles, line));
-    };
-    return {{run.sensor, run.session, at(0)}, {Instant{Duration(at(1))}, run.logical},
-            SensorTime{Duration(at(2))},      run.flags,
-            &layouts_->all()[run.layout],     {cell + values_at, size - values_at}};
-  }
-
-  // How many records each run has. It is valid until the next call, of any table on this thread.
-  std::span<std::uint8_t> count_runs() const;
-
   // What it adds is zeroed and may be cut off again, so it adds little.
-  void make_room(std::size_t rows, std::size_t runs, std::size_t cell_bytes);
-  std::uint32_t take_cells(std::size_t bytes);
-  Run& add_whole(const Run& run, std::uint32_t count);
+  void make_room(std::size_t rows, std::size_t runs, std::size_t values_size);
   std::uint32_t begin_run(RunEnd& end, const Offer& offer, std::uint32_t flags, Stamp stamp,
                           std::uint32_t layout, Link earlier);
-  Place place_off_the_lines(RunEnd& end, const Offer& offer, Instant stamp, std::uint32_t layout,
-                            Link earlier);
-  std::optional<Wobbles> bend(RunEnd& end, std::uint64_t seq, std::uint64_t stamp,
-                              std::uint64_t time);
-  void widen(RunEnd& end, std::size_t cell_size);
   void keep_the_rest(const Offer& offer, std::uint32_t flags);
   // Fetches a run that comes a little after this entry of `run_order_`.
   [[gnu::always_inline]] void prefetch_after(const std::uint32_t& entry) const {
     __builtin_prefetch(&runs_[(&entry)[std::min<std::ptrdiff_t>(24, &run_order_.back() - &entry)]]);
   }
   void sort_runs();
-  std::size_t write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs,
-                          std::span<Cells> cells);
-  std::uint32_t gather_wobbles(std::span<const Cells> cells, std::size_t cell_size,
-                               SheetWriter::WholeSheet& sheet) const;
+  void arrange();
+  std::size_t write_sheet(SheetWriter& sheets, std::span<const std::uint32_t> its_runs);
+  void place_rows(std::uint8_t* sheets);
 
   const Layouts* layouts_;
   std::size_t size_ = 0;
   std::size_t row_room_ = 0;
-  std::size_t bytes_ = 0;
-  std::uint32_t serial_ = 0;
+  std::size_t values_size_ = 0;
+  std::size_t other_bytes_ = 0;
   std::uint32_t run_count_ = 0;
-  std::size_t cells_used_ = 0;  // In bytes.
-  Wobbles any_wobbles_ = 0;
-
-  // These three keep their length from one use to the next.
-  Bytes cells_;
-  std::vector<std::uint32_t> rows_;  // Each one's run, and then a byte for its place there.
+  std::uint32_t serial_ = 0;
+  std::vector<Row> rows_;  // These three keep their length from one use to the next.
   std::vector<Run> runs_;
-
+  Bytes values_;
   std::vector<Token> causes_;
   std::vector<std::uint32_t> effects_;
   std::vector<Uptime> arrivals_;
 
-  // Once it is encoded, in the batch's order.
+  // Once it is arranged, these are in the batch's order, but for the targets, which are by run.
   std::vector<std::uint32_t> run_order_;
+  std::vector<Target> targets_;
   std::vector<std::uint64_t> tickets_;
+  std::array<std::vector<std::int8_t>, streak_lines> wobbles_;  // Empty if all zero.
 };
 
 }  // namespace freezeframe::gateway

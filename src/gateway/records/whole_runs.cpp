@@ -1,119 +1,126 @@
 // How runs get from one table to another, or back from a batch, with next to no work for each row.
-#include <numeric>
-
 #include "base/check.h"
 #include "gateway/records/run_table.h"
 
 namespace freezeframe::gateway {
 
-void RunTable::make_room(std::size_t rows, std::size_t runs, std::size_t cell_bytes) {
-  CHECK(run_order_.empty(), "nothing is added to a table that has been encoded");
-  CHECK(cells_used_ + cell_bytes <= UINT32_MAX && run_count_ + runs <= 1 << 24,
-        "a table is far larger than any batch or parcel");
+void RunTable::make_room(std::size_t rows, std::size_t runs, std::size_t values_size) {
+  CHECK(run_order_.empty(), "nothing is added to a table that has been arranged");
   const auto lengthen = [](auto& column, std::size_t needed, std::size_t spare) {
     if (needed > column.size()) column.resize(needed + needed / 4 + spare);
   };
   lengthen(rows_, size_ + rows, 8);
   lengthen(runs_, run_count_ + runs, 8);
-  lengthen(cells_, cells_used_ + cell_bytes, 512);
+  lengthen(values_, values_size_ + values_size, 512);
   row_room_ = rows_.size();
-}
-
-// The caller fills its cells.
-RunTable::Run& RunTable::add_whole(const Run& run, std::uint32_t count) {
-  const std::size_t size = cell_size(run);
-  make_room(count, 1, count * size);
-  std::iota(&rows_[size_], &rows_[size_] + count, run_count_ << 8);
-  size_ += count;
-  bytes_ += run_bytes + count * (row_bytes + size - values_at);
-  Run& added = runs_[run_count_++] = run;
-  added.cell = take_cells(count * size);
-  return added;
 }
 
 void RunTable::add(const Streak& streak, std::uint32_t layout, const std::uint64_t* tickets) {
   CHECK(streak.count <= RunEnd::count_max, "a streak that was a run is no longer than one");
-  Run& run = add_whole({.sensor = streak.sensor,
-                        .session = streak.session,
-                        .logical = streak.logical,
-                        .flags = streak.flags,
-                        .layout = layout},
-                       streak.count);
-  const std::array lines{streak.seqs, streak.stamps, streak.times};
-  for (std::size_t line = 0; line < streak_lines; ++line) {
-    run.first[line] = lines[line].first;
-    run.step[line] = static_cast<std::uint32_t>(lines[line].step);
+  const std::size_t size = streak.count * streak.values_size;
+  make_room(streak.count, 1, size);
+  Run& run = runs_[run_count_] = {.sensor = streak.sensor,
+                                  .session = streak.session,
+                                  .logical = streak.logical,
+                                  .flags = streak.flags,
+                                  .layout = layout};
+  const std::span<Row> rows = std::span(rows_).subspan(size_, streak.count);
+  for (std::uint32_t nth = 0; nth < rows.size(); ++nth) {
+    rows[nth] = {run_count_, nth, tickets[nth],
+                 static_cast<std::uint32_t>(values_size_ + nth * streak.values_size)};
   }
-  const std::size_t size = streak.values_size;
-  const bool wobbly = std::ranges::any_of(lines, &Line::wobble);
-  std::uint8_t* cell = &cells_[run.cell];
-  for (std::uint32_t nth = 0; nth < streak.count; ++nth, cell += values_at + size) {
-    Wobbles wobbles = 0;
-    for (std::size_t line = 0; wobbly && line < streak_lines; ++line) {
-      if (lines[line].wobble == nullptr) continue;
-      wobbles |= Wobbles{static_cast<std::uint8_t>(lines[line].wobble[nth])} << (8 * line);
-      any_wobbles_ |= wobbles;
-    }
-    store(cell, tickets[nth]);
-    store(cell + wobbles_at, wobbles);
-    copy_values(cell + values_at, streak.values + nth * size, size);
+  for (std::size_t line = 0; const Line* each : {&streak.seqs, &streak.stamps, &streak.times}) {
+    run.first[line] = each->first;
+    run.step[line++] = static_cast<std::uint32_t>(each->step);
+    for (std::size_t nth = 0; each->wobble != nullptr && nth < rows.size(); ++nth)
+      rows[nth].place |= RunPlace{static_cast<std::uint8_t>(each->wobble[nth])} << (8 * line);
   }
+  copy_values(values_.data() + values_size_, streak.values, size);
+  values_size_ += size;
+  size_ += streak.count;
+  ++run_count_;
 }
 
 void RunTable::add_causes(std::span<const Token> causes, std::span<const std::uint32_t> effects) {
-  bytes_ += causes.size_bytes();
+  other_bytes_ += causes.size_bytes();
   causes_.insert(causes_.end(), causes.begin(), causes.end());
   for (const std::uint32_t row : effects)
     effects_.push_back(static_cast<std::uint32_t>(size_) + row);
 }
 
 Instant RunTable::list_keys(KeyRuns& keys) const {
+  const std::size_t first = keys.size();
   Instant least = end_of_time;
-  for (const std::uint8_t* count = count_runs().data(); const Run& run : runs()) {
+  for (const Run& run : runs()) {
+    keys.push_back({{run.sensor, run.session, run.first[0]}});
     least = std::min(least, Instant{Duration(run.first[1])});
-    keys.push_back({{run.sensor, run.session, run.first[0]}, run.step[0] == 1 ? *count : 1U});
-    for (std::uint32_t nth = keys.back().count; nth < *count; ++nth)
-      keys.push_back({record_of(run, nth).key});
-    ++count;
+  }
+  for (const Row& row : std::span(rows_).first(size_)) {
+    const Run& run = runs_[row.run];
+    if (run.step[0] == 1) {
+      keys[first + row.run].count = (row.place & 0xFF) + 1;
+    } else if ((row.place & 0xFF) > 0) {
+      keys.push_back({{run.sensor, run.session, run.at(0, row.place)}});
+    }
   }
   return least;
 }
 
 std::vector<std::uint32_t> RunTable::take_runs(const RunTable& from, std::uint64_t batch,
                                                const Takes& takes) {
-  const std::span<const std::uint8_t> counts = from.count_runs();
-  const std::vector<std::uint8_t> whole(counts.begin(), counts.end());
-  std::vector<std::uint8_t> taken = whole;
+  struct Taken {
+    RunPlace last = 0;
+    std::uint32_t count = RunEnd::count_max;
+    std::uint32_t run = 0;
+    std::uint32_t values_size = 0;
+    Link* latest = nullptr;
+  };
+  thread_local std::vector<Taken> all_taken;
+  all_taken.assign(from.run_count_, {});
+  const std::span<Taken> taken = all_taken;
+  const std::span<const Row> rows = std::span(from.rows_).first(from.size_);
   for (const std::uint32_t effect : from.effects_) {
-    std::uint8_t& count = taken[from.rows_[effect] >> 8];
-    count = std::min<std::uint8_t>(count, from.nth_of(effect));
+    std::uint32_t& count = taken[rows[effect].run].count;
+    count = std::min(count, rows[effect].place & 0xFF);
   }
-  any_wobbles_ |= from.any_wobbles_;
-  for (std::size_t number = 0; number < taken.size(); ++number) {
-    const Run& run = from.runs_[number];
-    __builtin_prefetch(from.cells_.data() +
-                       from.runs_[std::min(number + 4, taken.size() - 1)].cell);
-    const bool is_whole = taken[number] == whole[number] && run.step[0] == 1;
-    const std::uint32_t count =
-        std::min<std::uint32_t>(taken[number], run.step[0] == 1 ? UINT8_MAX : 1);
-    Link* const latest = takes(
+  for (const Row& row : rows) {
+    if ((row.place & 0xFF) < taken[row.run].count) taken[row.run].last = row.place;
+  }
+  make_room(from.size_, from.run_count_, from.values_size_);
+  for (Taken* its = taken.data(); const Run& run : from.runs()) {
+    if (run.step[0] != 1) its->last = 0;
+    const std::uint32_t count = std::min(its->count, (its->last & 0xFF) + 1);
+    its->latest = takes(
         {{{run.sensor, run.session, run.first[0]}, SensorTime{Duration(run.first[2])}, run.flags},
          count,
          Instant{Duration(run.first[1])},
-         from.record_of(run, std::max(count, 1U) - 1).stamp.instant,
+         Instant{Duration(run.at(1, its->last))},
          run.layout,
-         is_whole});
-    taken[number] = latest != nullptr ? count : 0;
-    if (taken[number] == 0) continue;
-    Run& added = add_whole(run, count);
-    added.earlier = std::exchange(*latest, {batch, false, size_ - 1});
-    std::memcpy(&cells_[added.cell], &from.cells_[run.cell], count * cell_size(run));
+         its->count == RunEnd::count_max && run.step[0] == 1});
+    its->count = its->latest != nullptr ? count : 0;
+    its->values_size = layouts_->values_size(run.layout);
+    if (its->count > 0) runs_[its->run = run_count_++] = run;
+    ++its;
   }
   std::vector<std::uint32_t> left;
-  if (taken == whole) return left;
-  for (std::uint32_t row = 0; row < from.size_; ++row) {
-    if (from.nth_of(row) >= taken[from.rows_[row] >> 8]) left.push_back(row);
+  Row* const kept = rows_.data();
+  std::uint8_t* const to = values_.data();
+  std::size_t size = size_;
+  auto at = static_cast<std::uint32_t>(values_size_);
+  for (const Row& row : rows) {
+    const Taken its = taken[row.run];
+    if ((row.place & 0xFF) >= its.count) {
+      left.push_back(static_cast<std::uint32_t>(&row - rows.data()));
+      continue;
+    }
+    if ((row.place & 0xFF) == 0) runs_[its.run].earlier = *its.latest;
+    kept[size] = {its.run, row.place, row.ticket, at, *its.latest};
+    *its.latest = {batch, false, size++};
+    copy_values(to + at, from.values_.data() + row.first_byte, its.values_size);
+    at += its.values_size;
   }
+  size_ = size;
+  values_size_ = at;
   return left;
 }
 
