@@ -33,9 +33,7 @@ void BorrowedTimes::review(bool lacks_room) {
 }
 
 void BorrowedTimes::settle(Reading& reading, Duration lead) const {
-  if ((reading.flags & borrowed::second) == 0 || reading.arrival >= confirmed_at_ ||
-      ArrivalClock::is_of_another_boot(reading.arrival)) [[likely]]
-    return;
+  if (!is_unsettled(reading.flags, reading.arrival)) return;
   if ((reading.flags & borrowed::held_up) != 0) {
     if (std::chrono::abs(lead) > harmless_move_max) reading.flags |= flag::bad_data;
     return;

@@ -34,6 +34,12 @@ class BorrowedTimes {
     return state_ == State::awaited && (flags & borrowed::second) != 0;
   }
 
+  // Whether `settle` may change a reading with these.
+  bool is_unsettled(std::uint32_t flags, Instant arrival) const {
+    return arrival < confirmed_at_ && (flags & borrowed::second) != 0 &&
+           !ArrivalClock::is_of_another_boot(arrival);
+  }
+
   // Gives a sample that came before the clock was confirmed the second that the clock now shows.
   // One that was held up has none that is known, if `lead` shows that some clock has been moved.
   void settle(Reading& reading, Duration lead) const;

@@ -10,8 +10,6 @@
 namespace freezeframe::devices {
 namespace {
 
-constexpr std::size_t offers_at_once = 256;
-
 // A millisecond or two of work.
 constexpr std::size_t drained_at_once = 8192;
 
@@ -22,9 +20,9 @@ constexpr std::uint32_t checks_min = 8;
 //
 // If a sensor counts reports, a frame that is near none of them is numbered by its time. Two that
 // are near the same one get one key, and the gateway then keeps the second under its content key.
-std::uint64_t number_of(const Route& route, SensorTime time) {
-  const bool is_a_report = route.counted && is_regular(time, route.pmu.data_rate);
-  return is_a_report ? report_number(time, route.pmu.data_rate) : time.time_since_epoch().count();
+std::uint64_t number_of(Route& route, SensorTime time) {
+  const auto report = route.counted ? route.numbers.of(time) : std::nullopt;
+  return report.value_or(time.time_since_epoch().count());
 }
 
 // Times are larger numbers than counts, so the two do not share a session. A leap second repeats a
@@ -60,10 +58,35 @@ std::uint8_t* Reading::append_to(Bytes& queue, std::size_t values_size) const {
   return to + stored_size;
 }
 
+ReportNumbers::ReportNumbers(std::int16_t data_rate)
+    : data_rate_(data_rate), period_(data_rate > 0 ? Duration(1s) / data_rate : 0s) {}
+
+// A report is regular within a fifth of a period of its time. The guess takes an eighth, and is out
+// by under a nanosecond for each step. The shortest period is 30,000 of those.
+std::optional<std::uint64_t> ReportNumbers::of(SensorTime time) {
+  constexpr int steps_max = 1024;
+  if (steps_left_ > 0 && time > next_at_ - period_ / 8 && time < next_at_ + period_ / 8) {
+    --steps_left_;
+    next_at_ += period_;
+    return next_++;
+  }
+  if (!is_regular(time, data_rate_)) return std::nullopt;
+  const std::uint64_t number = report_number(time, data_rate_);
+  if (data_rate_ > 0 && time > SensorTime(1s) &&
+      time < SensorTime(end_of_time.time_since_epoch())) {
+    next_ = number + 1;
+    const auto next = static_cast<std::int64_t>(next_);
+    next_at_ = SensorTime(next / data_rate_ * 1s + next % data_rate_ * Duration(1s) / data_rate_);
+    steps_left_ = steps_max;
+  }
+  return number;
+}
+
 Route::Route(PmuFacts given, RouteLosses& counts)
     : regular(given.data_rate != 0),
       checks_left(regular ? std::max<std::int32_t>(given.data_rate, checks_min) : 0),
       values_size(size_of(layout_of(given.spec.channels))),
+      numbers(given.data_rate),
       losses(counts),
       pmu(std::move(given)) {}
 
@@ -159,7 +182,7 @@ bool Router::drain() {
     for (; left > 0 && !route->queue.empty() && !awaits_the_clock(*route); --left) {
       std::memcpy(offer(*route, route->front()), &route->queued()[Reading::stored_size],
                   route->values_size);
-      offers_.back().ticket |= gateway::kept_frame_bit;
+      offers_[offer_count_ - 1].ticket |= gateway::kept_frame_bit;
       take_off(*route, route->stride());
     }
     return route->queue.empty();
@@ -193,7 +216,7 @@ void Router::on_seen(std::size_t count) {
   unseen_.erase(unseen_.begin(), unseen_.begin() + static_cast<std::ptrdiff_t>(count));
 }
 
-std::uint8_t* Router::add(Route& route, Reading reading) {
+[[gnu::flatten]] std::uint8_t* Router::add(Route& route, const Reading& reading) {
   const Instant came = retimed(reading.arrival);
   route.check_time(reading.time);
   // Frames by TCP seem to come only as they are read, and some have waited at their sender.
@@ -205,7 +228,7 @@ std::uint8_t* Router::add(Route& route, Reading reading) {
   return keep(route, reading);
 }
 
-std::uint8_t* Router::keep(Route& route, Reading reading) {
+[[gnu::noinline]] std::uint8_t* Router::keep(Route& route, const Reading& reading) {
   if (route.state == Route::State::retired) {
     ++route.losses.retired;
   } else if (route.state == Route::State::refused || is_full()) {
@@ -217,17 +240,23 @@ std::uint8_t* Router::keep(Route& route, Reading reading) {
   return nullptr;
 }
 
-std::uint8_t* Router::offer(Route& route, Reading reading) {
-  // Nothing says what the clock was of an earlier run, whose routes have ended.
-  borrowed_times_.settle(reading, route.current ? clock_.setting().gateways_lead : 1s);
-  if (offers_.size() == offers_at_once || used_ + route.values_size > values_.size()) flush();
+// Field by field, since the processor stalls on a copy of what was just written so.
+std::uint8_t* Router::offer(Route& route, const Reading& given) {
+  Reading reading{given.time, given.arrival, given.flags};
+  if (borrowed_times_.is_unsettled(reading.flags, reading.arrival)) [[unlikely]] {
+    // Nothing says what the clock was of an earlier run, whose routes have ended.
+    borrowed_times_.settle(reading, route.current ? clock_.setting().gateways_lead : 1s);
+  }
+  if (offer_count_ == offers_at_once || used_ + route.values_size > values_.size()) flush();
   std::uint8_t* values = values_.data() + std::exchange(used_, used_ + route.values_size);
-  Offer& offer =
-      offers_.emplace_back(Offer{.key = {route.sensor, 0, number_of(route, reading.time)},
-                                 .time = reading.time,
-                                 .flags = reading.flags & ~borrowed::any,
-                                 .values = {values, route.values_size},
-                                 .waited = now_ - retimed(reading.arrival)});
+  Offer& offer = offers_[offer_count_++];
+  offer.key.sensor = route.sensor;
+  offer.key.seq = number_of(route, reading.time);
+  offer.time = reading.time;
+  offer.flags = reading.flags & ~borrowed::any;
+  offer.values = {values, route.values_size};
+  offer.waited = now_ - retimed(reading.arrival);
+  offer.ticket = 0;
   if ((reading.flags & borrowed::second) != 0) offer.ticket = gateway::second_is_the_gateways;
   if ((reading.flags & borrowed::time) != 0) offer.ticket = gateway::time_is_the_gateways;
   if (ArrivalClock::is_of_another_boot(reading.arrival)) [[unlikely]] {
@@ -246,7 +275,7 @@ std::uint8_t* Router::enqueue(Route& route, const Reading& reading) {
 }
 
 // A route that has ended may share its sensor with a current one.
-void Router::flush() {
+[[gnu::noinline]] void Router::flush() {
   if (intake_ != nullptr && std::exchange(any_untold_, false)) {
     for (const RoutePtr& route : routes_) {
       if (std::exchange(route->is_untold, false) && route->current &&
@@ -254,9 +283,8 @@ void Router::flush() {
         intake_->expect(route->sensor, route->expected);
     }
   }
-  if (!offers_.empty()) intake_->offer(offers_);
-  offers_.clear();
-  used_ = 0;
+  if (offer_count_ > 0) intake_->offer(std::span(offers_).first(offer_count_));
+  offer_count_ = used_ = 0;
 }
 
 }  // namespace freezeframe::devices

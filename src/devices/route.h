@@ -48,6 +48,22 @@ struct RouteLosses {
   std::uint64_t retired = 0;  // As the operator wishes.
 };
 
+// Numbers a device's frames. One that is a period after the last needs no division.
+class ReportNumbers {
+ public:
+  explicit ReportNumbers(std::int16_t data_rate);
+
+  // Nothing, if the time is near no report.
+  std::optional<std::uint64_t> of(SensorTime time);
+
+ private:
+  std::int16_t data_rate_;
+  Duration period_{};  // Rounded down.
+  std::uint64_t next_ = 0;
+  SensorTime next_at_;  // About when that is due,
+  int steps_left_ = 0;  // for so many more reports.
+};
+
 struct Route {
   enum class State { waiting, admitted, refused, retired };
 
@@ -78,6 +94,7 @@ struct Route {
       false;  // Some record has not reached its sensor, since this was last reset.
   std::uint32_t checks_left = 0;
   std::size_t values_size = 0;
+  ReportNumbers numbers;
 
   Bytes queue;             // Each record is its time, its arrival, its flags and its values.
   std::size_t first = 0;   // The bytes before this have been offered.
@@ -147,10 +164,10 @@ class Router {
   bool drain();
 
   // Gives room for the record's values, to be filled before the next call; or null.
-  std::uint8_t* add(Route& route, Reading reading);
+  std::uint8_t* add(Route& route, const Reading& reading);
 
   // The same, but it waits on its route, and its age is not taken for its path's delay.
-  std::uint8_t* keep(Route& route, Reading reading);
+  std::uint8_t* keep(Route& route, const Reading& reading);
 
   void flush();
 
@@ -171,7 +188,7 @@ class Router {
 
  private:
   bool awaits_the_clock(const Route& route) const;
-  std::uint8_t* offer(Route& route, Reading reading);
+  std::uint8_t* offer(Route& route, const Reading& given);
   std::uint8_t* enqueue(Route& route, const Reading& reading);
   void take_off(Route& route, std::size_t bytes);
   Instant first_arrival_on(const std::vector<RoutePtr>& routes) const;
@@ -193,7 +210,9 @@ class Router {
   Intake* intake_ = nullptr;
   Instant now_;
   Instant horizon_ = beginning_of_time;  // What arrives after this waits for the next turn.
-  std::vector<Offer> offers_;
+  static constexpr std::size_t offers_at_once = 256;
+  std::vector<Offer> offers_ = std::vector<Offer>(offers_at_once);
+  std::size_t offer_count_ = 0;
   Bytes values_ = Bytes(values_size_max);
   std::size_t used_ = 0;
 };

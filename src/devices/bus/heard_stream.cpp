@@ -111,16 +111,19 @@ void HeardStream::leave_route() {
   router_.note_news();
 }
 
-Reading HeardStream::reading_of(SensorTime time, Instant arrival, std::uint32_t flags) {
+[[gnu::always_inline]] inline Reading HeardStream::reading_of(SensorTime time, Instant arrival,
+                                                              std::uint32_t flags) {
   if (stream.identity.protocol != iec61850::Protocol::sv)
     return {time, arrival,
             flags | ((flags & iec61850::status::observed) != 0 ? borrowed::time : 0)};
   using enum iec61850::SampledStream::Basis::Kind;
   const auto [kind, lead] = static_cast<const iec61850::SampledStream&>(stream).basis();
   if (kind != stated) flags |= borrowed::second | (kind == held_up ? borrowed::held_up : 0);
+  if (!router_.borrowed_times().is_unsettled(flags, arrival)) [[likely]]
+    return {time, arrival, flags};
   Reading reading{time, arrival, flags};
   router_.borrowed_times().settle(reading, lead);
-  return reading;
+  return {reading.time, arrival, reading.flags};
 }
 
 std::uint8_t* HeardStream::add(SensorTime time, Instant arrival, std::uint32_t flags) {

@@ -26,10 +26,10 @@ bool is_wanted(std::string_view id, Port& port) {
   return known->second;
 }
 
-// Given that the stream has had a sample of the same frame.
-bool is_of(const Stream& stream, const Sample& sample) {
-  return stream.identity.revision == sample.revision &&
-         stream.identity.shape == sample.data.size() && stream.id == sample.id;
+// Of one frame, whose samples mostly share their very id.
+bool are_of_one_stream(const Sample& one, const Sample& other) {
+  return one.revision == other.revision && one.data.size() == other.data.size() &&
+         (one.id.data() == other.id.data() || one.id == other.id);
 }
 
 }  // namespace
@@ -53,7 +53,8 @@ Parsed<> Decoder::read(const LinkFrame& frame, Arrival arrival, Port& port) {
     return parse_samples(envelope->body, samples_).map([&] {
       Stream* stream = nullptr;
       for (const Sample& sample : samples_) {
-        if (stream != nullptr && stream->described && is_of(*stream, sample)) [[likely]] {
+        if (stream != nullptr && stream->described && are_of_one_stream((&sample)[-1], sample))
+            [[likely]] {
           ++stream->frames;
         } else {
           identity.revision = sample.revision;

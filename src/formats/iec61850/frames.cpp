@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <cstring>
 
 #include "formats/characters.h"
 
@@ -142,7 +143,35 @@ Parsed<> add_entries(ByteSpan bytes, int depth, std::vector<Entry>& entries) {
   return fields.were_whole() ? Parsed<>() : Fault(bad_length);
 }
 
-Parsed<> parse_sample(ByteSpan bytes, Sample& sample) {
+// The last sample of a frame that was parsed field by field.
+struct Model {
+  std::size_t place = 0;
+  ByteSpan bytes;
+  ByteSpan count;
+};
+
+// The samples of a frame mostly differ only in their counts and data, and are then alike in shape.
+bool parse_like(const Model& model, const Sample& its, ByteSpan bytes, Sample& sample) {
+  if (bytes.size() != model.bytes.size() || model.count.size() != 2 ||
+      its.data.data() < model.count.data()) {
+    return false;
+  }
+  const auto is_alike = [&](std::size_t from, std::size_t to) {
+    return from == to || std::memcmp(&bytes[from], &model.bytes[from], to - from) == 0;
+  };
+  const auto count_at = static_cast<std::size_t>(model.count.data() - model.bytes.data());
+  const auto data_at = static_cast<std::size_t>(its.data.data() - model.bytes.data());
+  if (!is_alike(count_at + 2, data_at) || !is_alike(0, count_at) ||
+      !is_alike(data_at + its.data.size(), bytes.size())) {
+    return false;
+  }
+  sample = its;
+  sample.count = load_big_u16(&bytes[count_at]);
+  sample.data = bytes.subspan(data_at, its.data.size());
+  return true;
+}
+
+Parsed<> parse_sample(ByteSpan bytes, Sample& sample, ByteSpan& count) {
   constexpr std::uint32_t required = 0b1000'1101;
   std::uint32_t seen = 0;
   bool sound = true;
@@ -152,7 +181,7 @@ Parsed<> parse_sample(ByteSpan bytes, Sample& sample) {
     // clang-format off
     switch (fields.tag) {
       case 0x80: id = fields.value; break;
-      case 0x82: sample.count = fields.count(sound); break;
+      case 0x82: sample.count = fields.count(sound); count = fields.value; break;
       case 0x83: sample.revision = fields.count(sound); break;
       case 0x84: sample.refreshed = locked_time_in(fields.value); break;
       case 0x85: sample.synch = fields.count(sound); break;
@@ -185,6 +214,7 @@ Parsed<Envelope> open_envelope(const LinkFrame& frame) {
 
 Parsed<> parse_samples(ByteSpan body, std::vector<Sample>& samples) {
   samples.clear();
+  Model model;
   std::uint32_t stated = 0;
   bool sound = true;
   Fields fields(body);
@@ -193,7 +223,10 @@ Parsed<> parse_samples(ByteSpan body, std::vector<Sample>& samples) {
     if (fields.tag != 0xA2) continue;
     Fields each(fields.value);
     while (each.next()) {
-      if (const Parsed<> parsed = parse_sample(each.value, samples.emplace_back()); !parsed)
+      Sample& sample = samples.emplace_back();
+      if (parse_like(model, samples[model.place], each.value, sample)) continue;
+      model = {samples.size() - 1, each.value};
+      if (const Parsed<> parsed = parse_sample(each.value, sample, model.count); !parsed)
         return parsed;
     }
     if (!each.were_whole()) return Fault(bad_length);

@@ -342,8 +342,8 @@ std::optional<SensorTime> SampledStream::stated_time_of(const Held& sample, Sens
 }
 
 // True if it was one.
-bool SampledStream::take_stray(Network& network, const Held& sample, ByteSpan data,
-                               SensorTime nearest) {
+[[gnu::always_inline]] inline bool SampledStream::take_stray(Network& network, const Held& sample,
+                                                             ByteSpan data, SensorTime nearest) {
   using enum StraySamples::Finding::Kind;
   const auto front = network.stall.front(sample.arrival.lead);
   if (!front || sample.synch != 2) return false;
@@ -466,6 +466,7 @@ void SampledStream::record(const Held& sample, ByteSpan data, Stall::Placed plac
   SensorTime time = placed.time;
   const std::uint32_t leap = port->leap.place(time, sample.arrival.lead);
   const std::uint64_t hash = StraySamples::hash_of(time, data) + leap;
+  __builtin_prefetch(&recent_[(sample.count + 8) % recent_.size()], 1);
   if (std::exchange(recent_[sample.count % recent_.size()], hash) == hash) return void(++repeats);
   if (!is_stated && placed.is_known) strays_.note(sample.count, time, hash);
   using enum Basis::Kind;

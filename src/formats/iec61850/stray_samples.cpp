@@ -52,7 +52,10 @@ std::size_t StraySamples::place_of(std::uint32_t count, SensorTime time) const {
 }
 
 void StraySamples::note(std::uint32_t count, SensorTime time, std::uint64_t hash) {
-  if (count < rate_) recorded_[place_of(count, time)] = mark_of(time, hash);
+  if (count >= rate_) return;
+  std::uint32_t* const place = &recorded_[place_of(count, time)];
+  __builtin_prefetch(place + 32, 1);  // It was last used seconds ago.
+  *place = mark_of(time, hash);
 }
 
 // It follows on from the path's last sample, or has that path's delay.

@@ -2,13 +2,16 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <cmath>
 #include <fstream>
+#include <random>
 #include <set>
 
 #include "base/bytes.h"
 #include "devices/waiting_files.h"
 #include "gateway/records/own_flags.h"
 #include "runtime/files/whole_file.h"
+#include "wire/frame_keys.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -271,6 +274,24 @@ TEST(MissingFrames, GapsCountButRepeatsReorderingAndJumpsOfTheClockDoNot) {
   EXPECT_EQ(missing_among({1001, 1003, 9000}), 7997U);
   EXPECT_EQ(missing_among({1001, 9000}, 160s), 0U);
   EXPECT_EQ(missing_among({9000, 1001, 1003}), 1U);
+}
+
+// Mostly the next report, anywhere within its period, and now and then a jump either way.
+TEST(ReportNumbers, AreWhatEachTimeAloneWouldGive) {
+  std::mt19937_64 random(1);
+  for (const std::int16_t rate : {-5, 1, 60, 4800, 14'400, INT16_MAX}) {
+    ReportNumbers numbers(rate);
+    const double period = rate > 0 ? 1e9 / rate : 1e9 * -rate;
+    std::int64_t report = 0;
+    for (int frame = 0; frame < 200'000; ++frame) {
+      const bool is_odd = random() % 2000 == 0;
+      report += is_odd ? static_cast<int>(random() % 9) - 4 : 1;
+      const double off = (static_cast<double>(random() % 1001) / 1000 - 0.5) * (is_odd ? 1 : 0.24);
+      const SensorTime time(1'800'000'000s + Duration(std::llround((report + off) * period)));
+      ASSERT_EQ(numbers.of(time),
+                is_regular(time, rate) ? std::optional(report_number(time, rate)) : std::nullopt);
+    }
+  }
 }
 
 }  // namespace
