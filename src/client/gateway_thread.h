@@ -9,6 +9,7 @@
 #include "client/gateway_rejections.h"
 #include "client/spool_heir.h"
 #include "gateway/gateway_core.h"
+#include "runtime/clock.h"
 #include "runtime/event_loop.h"
 
 namespace freezeframe::gateway {
@@ -43,7 +44,7 @@ class CoreThread final : private Machine {
   void remove_source(Source& source);
   GatewayReport report(const Dataset& dataset);
   std::optional<Duration> path_delay(SensorId sensor) const;
-  Key next_key(SensorId sensor) { return core_.next_key(sensor, loop_->now().steady); }
+  Key next_key(SensorId sensor) { return core_.next_key(sensor, steady_now()); }
   Instant wall_clock() const { return loop_->now().wall; }
 
  private:

@@ -12,7 +12,7 @@ namespace freezeframe::bench {
 // One thread at a time may time a stretch, and any may read the total.
 class SampledCpu {
  public:
-  static constexpr int one_in = 16;
+  static constexpr int one_in = 64;
 
   // Runs from its construction until its destruction.
   class Stretch {

@@ -42,7 +42,7 @@ void RunTable::clear(std::uint32_t serial) {
   effects_.clear();
   arrivals_.clear();
   run_order_.clear();
-  size_ = row_room_ = values_size_ = other_bytes_ = run_count_ = 0;
+  size_ = row_room_ = values_size_ = bytes_ = run_count_ = 0;
 }
 
 std::size_t RunTable::add(const Offer& offer, std::uint32_t flags, Stamp stamp,
@@ -55,6 +55,7 @@ std::uint32_t RunTable::begin_run(RunEnd& end, const Offer& offer, std::uint32_t
                                   std::uint32_t layout, Link earlier) {
   if (run_count_ == runs_.size()) [[unlikely]]
     make_room(0, 1, 0);
+  bytes_ += run_bytes;
   Run& run = runs_[run_count_];
   __builtin_prefetch(&run + 16, 1);
   run.sensor = offer.key.sensor;
@@ -76,11 +77,11 @@ std::uint32_t RunTable::begin_run(RunEnd& end, const Offer& offer, std::uint32_t
 
 // Of the row that is about to be added.
 void RunTable::keep_the_rest(const Offer& offer, std::uint32_t flags) {
-  other_bytes_ += offer.causes.size_bytes();
+  bytes_ += offer.causes.size_bytes();
   causes_.insert(causes_.end(), offer.causes.begin(), offer.causes.end());
   effects_.resize(causes_.size(), static_cast<std::uint32_t>(size_));
   if ((flags & unjudged) == 0) return;
-  other_bytes_ += (size_ + 1 - arrivals_.size()) * sizeof(Uptime);
+  bytes_ += (size_ + 1 - arrivals_.size()) * sizeof(Uptime);
   arrivals_.resize(size_ + 1, came_of(offer));
 }
 

@@ -81,8 +81,9 @@ class RunTable {
   // The same, but it joins its sensor's latest run if it can. The layout must be that run's.
   [[gnu::always_inline]] std::size_t add_to(RunEnd& end, const Offer& offer, std::uint32_t flags,
                                             Stamp stamp, std::uint32_t layout, Link earlier) {
-    if (size_ >= row_room_ || values_size_ + offer.values.size() > values_.size()) [[unlikely]]
-      make_room(1, 0, offer.values.size());
+    const std::size_t size = offer.values.size();
+    if (size_ >= row_room_ || values_size_ + size > values_room_) [[unlikely]]
+      make_room(1, 0, size);
     if (!offer.causes.empty() || (flags & unjudged) != 0) [[unlikely]]
       keep_the_rest(offer, flags);
     RunPlace place = 0;
@@ -99,8 +100,8 @@ class RunTable {
     }
     const std::size_t row = size_++;
     const std::size_t at = values_size_;
-    const std::size_t size = offer.values.size();
     values_size_ = at + size;
+    bytes_ += row_bytes + size;
     Row* const kept = &rows_[row];
     std::uint8_t* const to = values_.data() + at;
     // The memory was last used some batches ago, and has left the cache.
@@ -144,9 +145,7 @@ class RunTable {
   auto sensors() const { return runs() | std::views::transform(&Run::sensor); }  // With repeats.
 
   // About the most that it takes in memory, or encoded.
-  std::size_t bytes() const {
-    return size_ * row_bytes + run_count_ * run_bytes + values_size_ + other_bytes_;
-  }
+  std::size_t bytes() const { return bytes_; }
 
   // It is valid until the table changes.
   Record record(std::size_t row) const {
@@ -275,7 +274,8 @@ class RunTable {
   std::size_t size_ = 0;
   std::size_t row_room_ = 0;
   std::size_t values_size_ = 0;
-  std::size_t other_bytes_ = 0;
+  std::size_t values_room_ = 0;
+  std::size_t bytes_ = 0;
   std::uint32_t run_count_ = 0;
   std::uint32_t serial_ = 0;
   std::vector<Row> rows_;  // These three keep their length from one use to the next.

@@ -13,6 +13,7 @@ void RunTable::make_room(std::size_t rows, std::size_t runs, std::size_t values_
   lengthen(runs_, run_count_ + runs, 8);
   lengthen(values_, values_size_ + values_size, 512);
   row_room_ = rows_.size();
+  values_room_ = values_.size();
 }
 
 void RunTable::add(const Streak& streak, std::uint32_t layout, const std::uint64_t* tickets) {
@@ -37,12 +38,13 @@ void RunTable::add(const Streak& streak, std::uint32_t layout, const std::uint64
   }
   copy_values(values_.data() + values_size_, streak.values, size);
   values_size_ += size;
+  bytes_ += run_bytes + streak.count * row_bytes + size;
   size_ += streak.count;
   ++run_count_;
 }
 
 void RunTable::add_causes(std::span<const Token> causes, std::span<const std::uint32_t> effects) {
-  other_bytes_ += causes.size_bytes();
+  bytes_ += causes.size_bytes();
   causes_.insert(causes_.end(), causes.begin(), causes.end());
   for (const std::uint32_t row : effects)
     effects_.push_back(static_cast<std::uint32_t>(size_) + row);
@@ -99,7 +101,10 @@ std::vector<std::uint32_t> RunTable::take_runs(const RunTable& from, std::uint64
          its->count == RunEnd::count_max && run.step[0] == 1});
     its->count = its->latest != nullptr ? count : 0;
     its->values_size = layouts_->values_size(run.layout);
-    if (its->count > 0) runs_[its->run = run_count_++] = run;
+    if (its->count > 0) {
+      runs_[its->run = run_count_++] = run;
+      bytes_ += run_bytes + its->count * (row_bytes + its->values_size);
+    }
     ++its;
   }
   std::vector<std::uint32_t> left;
