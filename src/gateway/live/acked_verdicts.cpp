@@ -26,11 +26,27 @@ bool wobbles(const Line& line, std::uint32_t count) {
          std::any_of(line.wobble, line.wobble + count, [](std::int8_t by) { return by != 0; });
 }
 
+bool is_even(const Streak& streak) {
+  return streak.seqs.step == 1 && (streak.flags & flag::corrected) == 0 &&
+         streak.stamps.step <= UINT32_MAX && !wobbles(streak.seqs, streak.count) &&
+         !wobbles(streak.stamps, streak.count);
+}
+
 std::uint64_t mixed(const Key& key, std::uint64_t content) {
   return checksum(ByteSpan(), key.seq) + (std::uint64_t{key.session} << 32) + content;
 }
 
 }  // namespace
+
+AckedVerdicts::Run AckedVerdicts::Run::of(const Streak& streak, std::uint32_t nth,
+                                          std::uint32_t count) {
+  return {streak.seqs[nth],
+          streak.stamp(nth),
+          streak.session,
+          streak.logical,
+          static_cast<std::uint32_t>(streak.stamps.step),
+          static_cast<std::uint16_t>(count)};
+}
 
 Instant AckedVerdicts::Run::stamp(std::uint32_t nth) const {
   const std::uint64_t steps = (std::uint64_t{1} << std::min(nth, rounded_steps_max)) - 1;
@@ -55,8 +71,10 @@ inline bool AckedVerdicts::Run::lengthen(Instant stamp) {
 
 // `next` has no rounded step.
 inline bool AckedVerdicts::Run::lengthen(const Run& next) {
-  if (next.seq <= seq || next.seq - seq != count || next.session != session ||
-      next.logical != logical || next.verdict != verdict || count > UINT16_MAX - next.count) {
+  // Compared as one word, these two would go through memory.
+  const bool differs = ((next.session ^ session) | (next.logical ^ logical)) != 0;
+  if (next.seq <= seq || next.seq - seq != count || differs || next.verdict != verdict ||
+      count > UINT16_MAX - next.count) {
     return false;
   }
   const bool keeps_step =
@@ -73,22 +91,11 @@ inline void AckedVerdicts::add(std::uint32_t index, Run run) {
   if (run.count > 0) keep(earlier_[index], run);
 }
 
-inline void AckedVerdicts::add(std::uint32_t index, const Streak& streak) {
-  const auto run_from = [&](std::uint32_t nth, std::uint32_t count) {
-    return Run{streak.seqs[nth],
-               streak.stamp(nth),
-               streak.session,
-               streak.logical,
-               static_cast<std::uint32_t>(streak.stamps.step),
-               static_cast<std::uint16_t>(count)};
-  };
+[[gnu::noinline]] void AckedVerdicts::add(std::uint32_t index, const Streak& streak) {
+  if (is_even(streak)) return add(index, Run::of(streak, 0, streak.count));
   const bool is_consecutive = streak.seqs.step == 1 && !wobbles(streak.seqs, streak.count);
-  if (is_consecutive && (streak.flags & flag::corrected) == 0 && streak.stamps.step <= UINT32_MAX &&
-      !wobbles(streak.stamps, streak.count)) {
-    return add(index, run_from(0, streak.count));
-  }
   for (std::uint32_t nth = 0; nth < streak.count;) {
-    add(index, run_from(nth++, 1));
+    add(index, Run::of(streak, nth++, 1));
     Run latest = latest_[index];  // A copy stays in registers.
     if (!is_consecutive || latest.session != streak.session ||
         latest.seq + latest.count != streak.seqs.first + nth) {
@@ -132,14 +139,18 @@ bool AckedVerdicts::has_content(std::uint32_t index, const Key& key, std::uint64
   earlier_.resize(sensors.size());
   if (with_contents) contents_.resize(sensors.size());
   std::uint32_t guess = 0;
-  batch.for_each_streak({}, [&](const Streak& streak) {
-    const std::optional<std::uint32_t> index = sensors.find(streak.sensor, guess);
-    if (!index) return;
-    guess = *index + 1;
-    __builtin_prefetch(latest_.data() + guess + 16, 1);
-    add(*index, streak);
-    if (with_contents) add_contents(*index, Streak(streak));
-  });
+  for (const Sheet& sheet : batch.sheets()) {
+    // Any but the usual one is read again, so that `streak` need not lie in memory.
+    sheet.for_each([&](const Streak& streak, std::size_t nth) {
+      const std::optional<std::uint32_t> index = sensors.find(streak.sensor, guess);
+      if (!index) return;
+      guess = *index + 1;
+      __builtin_prefetch(latest_.data() + guess + 16, 1);
+      if (!is_even(streak) || !latest_[*index].lengthen(Run::of(streak, 0, streak.count)))
+        add(*index, sheet[nth]);
+      if (with_contents) add_contents(*index, sheet[nth]);
+    });
+  }
   const BatchContent& rest = batch.rest();
   for (std::size_t row = 0; row < rest.rejected.size(); ++row) {
     const Record record = rest.rejected[row];

@@ -45,6 +45,7 @@ class AckedVerdicts {
     std::uint32_t longer = 0;     // A bit for each step.
     std::uint32_t shorter = 0;
 
+    static Run of(const Streak& streak, std::uint32_t nth, std::uint32_t count);
     auto number() const { return std::pair(session, seq); }
     Instant stamp(std::uint32_t nth) const;
     bool lengthen(Instant stamp);

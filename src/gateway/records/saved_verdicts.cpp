@@ -11,8 +11,9 @@ constexpr std::size_t records_per_odd_one = 8;
 bool is_saved_as_offered(const Streak& streak) {
   const Line& stamps = streak.stamps;
   const Line& times = streak.times;
-  return (streak.flags & (flag::corrected | flag::lifted | flag::untimed)) == 0 &&
-         streak.logical == 0 && streak.seqs.wobble == nullptr && stamps.first == times.first &&
+  return ((streak.flags & (flag::corrected | flag::lifted | flag::untimed)) | streak.logical) ==
+             0 &&
+         streak.seqs.wobble == nullptr && stamps.first == times.first &&
          stamps.step == times.step && stamps.wobble == times.wobble;
 }
 
@@ -35,17 +36,20 @@ void report_table(Context& context, GroupId group, Instant seal,
   const std::size_t odd_max = tickets.size() / records_per_odd_one;
   std::size_t odd_records = 0;
   std::size_t row = 0;
-  batch.for_each_streak({}, [&](const Streak& streak) {
-    if (is_saved_as_offered(streak)) [[likely]] {
-      next_run->first = {streak.sensor, streak.session, streak.seqs.first};
-      next_run->seq_step = streak.count > 1 ? streak.seqs.step : 1;
-      next_run++->count = streak.count;
-      __builtin_prefetch(next_run + 16, 1);
-    } else if ((odd_records += streak.count) <= odd_max) {
-      odd.emplace_back(Streak(streak), row);
-    }
-    row += streak.count;
-  });
+  for (const Sheet& sheet : batch.sheets()) {
+    // An odd one is read again, so that `streak` need not lie in memory.
+    sheet.for_each([&](const Streak& streak, std::size_t nth) {
+      if (is_saved_as_offered(streak)) [[likely]] {
+        next_run->first = {streak.sensor, streak.session, streak.seqs.first};
+        next_run->seq_step = streak.count > 1 ? streak.seqs.step : 1;
+        next_run++->count = streak.count;
+        __builtin_prefetch(next_run + 16, 1);
+      } else if ((odd_records += streak.count) <= odd_max) {
+        odd.emplace_back(sheet[nth], row);
+      }
+      row += streak.count;
+    });
+  }
   if (odd_records > odd_max) return false;
   if (!odd.empty()) {
     std::vector<std::uint64_t> odd_tickets;
