@@ -254,10 +254,10 @@ void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
     return context_.reroute(Held(offer, stamp, arrival));
   if (!sensors.has_right_size(*index, offer) && !sensors.check_size(*index, offer)) return;
   const Instant base = group_.sensors.base_again(*index, offer, stamp);
-  if ((offer.flags & (flag::untimed | flag::leap_second | own_flags)) != 0 ||
-      !LiveLane::save_if_plain(group_, *index, offer, offer.flags, base)) {
-    return let_in(*index, offer, base, arrival);
-  }
+  const bool is_saved = (offer.flags & not_plain) == 0
+                            ? LiveLane::save_if_plain(group_, *index, offer, offer.flags, base)
+                            : live_.save_if_plain_untimed(*index, offer);
+  if (!is_saved) return let_in(*index, offer, base, arrival);
   group_.drafts.open().include(arrival);
   cut_if_full();
 }
