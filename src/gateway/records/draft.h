@@ -64,9 +64,6 @@ class Draft {
   // Nothing may be added afterwards.
   void send(StreamWriter& writer, Instant seal, Duration age);
 
-  // Then: the row of each record that the batch saves, in the batch's order.
-  std::vector<std::uint32_t> body_order() const { return saved_.table.order(); }
-
   // Once it is acked: gives the verdicts of what its batch saves.
   void report_saved(GroupId group, const BatchView& batch);
 
