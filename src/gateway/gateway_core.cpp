@@ -257,7 +257,7 @@ void Core::offer(std::span<const Offer> offers) {
     for (const LatenessClass& each : context_.dataset->all_classes())
       pushed_back_->on_offers(offers, context_.clock, each.lateness);
   }
-  if (pressure() > buffer_limit_ + buffer_limit_ / 2) [[unlikely]] {
+  if (!has_ample_room() && pressure() > buffer_limit_ + buffer_limit_ / 2) [[unlikely]] {
     RARE_PATH("gateway: overloaded");
     return context_.refuse(offers, Verdict::overloaded, "the gateway's buffer is full");
   }
@@ -318,7 +318,7 @@ void Core::take(std::span<const Offer> offers) {
   }
   for (const Offer* offer = offers.data(); const Place*& place : places) {
     if (place == nullptr || !is_in_span(offer->time)) place = &nowhere;
-    if (place->writer != nullptr) place->writer->sensors().prefetch_hot(place->index);
+    if (place->writer != nullptr) place->live().prefetch_hot(place->index);
     ++offer;
   }
   if ((flags & came_in_another_boot) != 0 || clock_doubts_.watches_offers()) [[unlikely]]
@@ -393,7 +393,14 @@ std::size_t Core::pressure() const {
          (context_.policy.has_callers ? used.late : 0);
 }
 
-bool Core::full() const { return pressure() >= buffer_limit_; }
+// Adding up every group's queues costs as much as a dozen records, and sources ask often.
+bool Core::has_ample_room() const {
+  const std::size_t record_bytes_max = 4 * context_.layouts.widest() + 1024;
+  const std::uint64_t records = context_.counts.offered - offered_at_poll_ + gathered_max;
+  return pressure_at_poll_ + records * record_bytes_max < buffer_limit_ / 2;
+}
+
+bool Core::full() const { return !has_ample_room() && pressure() >= buffer_limit_; }
 
 // The group that has most gives way, since its records may be the only ones that cannot be logged.
 void Core::shed_late() {
@@ -585,7 +592,8 @@ Uptime Core::poll_sources() {
   const bool idle = context_.policy.shares_slot && std::ranges::all_of(writers_, is_standing_by);
   const Duration patience = idle ? standby_gathers_for : 0ms;
   buffer_limit_ = context_.setup.options.buffer_bytes;
-  const std::size_t used = pressure();
+  const std::size_t used = pressure_at_poll_ = pressure();
+  offered_at_poll_ = context_.counts.offered;
   context_.has_memory_to_spare = used < buffer_limit_ / 4;
   context_.is_out_of_memory = used / 2 > buffer_limit_ + all_writers_.size() * replay_bytes_max / 2;
   if (context_.setup.options.session_of && (!context_.has_memory_to_spare || shedder_.sheds_any()))

@@ -184,6 +184,7 @@ class Core final : public Machine, private Intake {
   GroupWriter& writer_of(GroupId group);
   Writer::Memory memory() const;
   std::size_t pressure() const;
+  bool has_ample_room() const;
 
   // new_sensors.cpp
   Uptime keep_room_for_new_sensors();
@@ -218,6 +219,8 @@ class Core final : public Machine, private Intake {
   std::map<SensorId, Move> moves_;
   std::optional<GroupId> group_for_new_sensors_;
   std::size_t buffer_limit_;
+  std::size_t pressure_at_poll_ = 0;
+  std::uint64_t offered_at_poll_ = 0;
   double late_allowance_ = 0;  // In records.
   Uptime late_paid_at_;
   std::uint64_t late_paid_for_ = 0;  // Records offered.

@@ -45,7 +45,14 @@ class GroupWriter final : public Writer {
 
   // ---- Records ----
 
-  // Fetches the rest of what a record will need, once its sensor's `Hot` has come.
+  // Fetches what every record of the sensor needs.
+  [[gnu::always_inline]] void prefetch_hot(std::uint32_t index) const {
+    group_.sensors.prefetch_hot(index);
+    if (!flowing_) [[unlikely]]
+      group_.backlog.prefetch(index);
+  }
+
+  // And the rest of what this one will need, once that has come.
   [[gnu::always_inline]] void prefetch(std::uint32_t index, SensorTime time) const {
     group_.sensors.prefetch_clock(index, time);
     group_.waiting.prefetch(index);

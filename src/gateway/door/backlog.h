@@ -30,6 +30,11 @@ class Backlog : public ParcelQueue {
       parcel.greatest_base = std::max(parcel.greatest_base, context_.clock);
   }
 
+  [[gnu::always_inline]] void prefetch(std::uint32_t index) const {
+    __builtin_prefetch(runs_.data() + index, 1);
+    __builtin_prefetch(runs_.data() + index + 1, 1);
+  }
+
   // These came before all that it has, and hold the seal until they are judged.
   void put_back(const std::vector<Held>& records);
 

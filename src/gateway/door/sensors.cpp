@@ -74,6 +74,7 @@ Migrant Sensors::take_out(std::uint32_t index) {
 void Sensors::put_in(std::uint32_t index, Migrant migrant) {
   hot_[index] = {.layout = hot_[index].layout, .values_size = hot_[index].values_size};
   states_[index] = std::move(migrant.state);
+  any_in_order_ = any_in_order_ || states_[index].expected.in_order_from;
   stampers_[index] = std::move(migrant.stamper);
   clocks_[index] = std::move(migrant.clock);
   set_lateness(index);
@@ -303,6 +304,7 @@ void Sensors::note_rate(double rate) {
 void Sensors::expect(std::uint32_t index, const Expectation& expectation) {
   states_[index].expected = expectation;
   if (expectation.lateness != 0ns) states_[index].usual_lateness = expectation.lateness;
+  any_in_order_ = any_in_order_ || expectation.in_order_from;
   set_lateness(index);
 }
 

@@ -237,6 +237,7 @@ class Sensors {
 
   // Whether its next record need not wait for any that it skips.
   bool are_gaps_final(std::uint32_t index) const {
+    if (!any_in_order_) return false;  // Its state would miss the cache.
     const std::optional<SensorTime>& from = states_[index].expected.in_order_from;
     return from && states_[index].rising && hot_[index].trusted &&
            reported_[index] >= instant_of(*from);
@@ -295,7 +296,8 @@ class Sensors {
   std::optional<Instant> least_reported_;
   Duration spacing_ = std::chrono::seconds(1);  // Half the least period of any sensor, at most.
   bool writable_ = false;
-  unsigned spell_bits_ = 0;  // Of its length in nanoseconds.
+  bool any_in_order_ = false;  // Some sensor has been expected to be.
+  unsigned spell_bits_ = 0;    // Of its length in nanoseconds.
   std::size_t search_from_ = 0;
   std::size_t present_ = 0;
   std::vector<Stamper> stampers_;
