@@ -56,6 +56,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Catching up](catching-up.md) | Why did a busy cluster stay behind? | Eight loops made being behind dearer, such as starved learners and tiny batches. |
 | [Runs in the gateway](runs-in-the-gateway.md) | Does finding streaks as records come make a gateway cheap? | It gains 2 to 10%. |
 | [One copy, and verdicts in runs](one-copy-and-runs-of-verdicts.md) | What is left to take off a gateway's records and turns? | About 6%. The rest is misses of the cache, and wake-ups for acks. |
+| [A place for each record](a-place-for-each-record.md) | Does writing a record straight to its run halve a gateway? | No, it is slower. Cheaper simulated sensors and verdicts take off 15%. |
 | [Rough paths](rough-paths.md) | Can reordered records, and those with automatic keys, be the usual case? | They keep their sensor's window, which takes about 9% and a quarter off their gateway. |
 | [Many gateways](many-gateways.md) | How do hundreds of gateways share a group? | They seal ahead, and share short acks. |
 | [A link of finite width](a-link-of-finite-width.md) | Why did one blip stall a narrow link for good? | Repeats kept it full. Now only a reported gap is sent again, and the window follows the acks. |
