@@ -62,9 +62,11 @@ One group of three is paused for 3 s, beside 20,000 chains a second. On four cor
 |---|---|
 | Before | 0.45 |
 | Open questions are a vector that is skipped quickly, and a node walks its reports and the keys asked for together | 0.85 |
-| Also, a replay leads its seal by 20 ms, and not by 100 (dropped) | 1.05 |
+| Also, a replay leads its seal by 20 ms, and not by 100 | 1.05 |
 
-Every record within the lead is looked at again on each piece of news, so the cost goes with the lead. But with hops of 20 ms any lead under 100 ms leaves the link idle. A lead that grew with the round trip did not mend that, since only repeated questions are timed.
+Every record within the lead is looked at again on each piece of news, so the cost goes with the lead. But with hops of 20 ms any lead under 100 ms leaves the link idle. A lead that grew with the round trip did not mend that, since only repeated questions are timed. So the lead is 100 ms whenever a batch has been unacked for 10.
+
+On six cores, of which the run takes five, pictures stayed over 3 s behind with the long lead alone. With both they are back about 4 s after the pause ends.
 
 To wake only the records whose cause has been settled would save about a quarter more, going by the profile.
 

@@ -21,8 +21,10 @@ constexpr std::size_t blocked_bytes_max = 8 << 20;
 
 // A backlog is not read much further than this past an effect that holds the seal. A record that
 // waits in a line costs several times as much, and after a restart each that was saved above the
-// seal has to be looked up. But slow links must overlap, so the lead grows while that effect waits.
-constexpr Duration replay_lead_min = 100ms;
+// seal has to be looked up. But slow links must overlap, so the lead is longer while acks are slow,
+// and grows while that effect waits. See journal/no-collapse.md.
+constexpr Duration replay_lead_min = 20ms;
+constexpr Duration replay_lead_on_a_slow_link = 100ms;
 constexpr Duration replay_lead_max = 1s;
 constexpr int lead_per_wait = 4;
 
@@ -51,8 +53,10 @@ bool Writer::may_judge(std::size_t blocked_bytes) const {
 bool Writer::has_room_in_lines(std::size_t blocked_bytes) const {
   if (blocked_bytes >= blocked_bytes_max) return false;
   const bool keeps_up = group_.backlog.empty() && !group_.drafts.unacked_for(outage_after);
+  const Duration least =
+      group_.drafts.unacked_for(replay_lead_min / 2) ? replay_lead_on_a_slow_link : replay_lead_min;
   const Duration lead =
-      std::min(replay_lead_min + lead_per_wait * questions_.seal_held_for(), replay_lead_max);
+      std::min(least + lead_per_wait * questions_.seal_held_for(), replay_lead_max);
   return keeps_up || context_.policy.has_callers || context_.dataset->archive ||
          group_.backlog.drained() - lead - group_.stream.lateness() <= questions_.seal_held_at();
 }
