@@ -59,7 +59,9 @@ The study's rig ran once more: three groups and three spares in three sites, wit
 
 With ten minutes of a group's full load, the vote moved in 6.1 to 7.5 s; [the manual](../docs/performance.md#a-second-fault) has the runs. The rig's four cases of resets, a lost site and a blackout with `trust` then needed no operator. In one of them `verify` exits 5, every time and rightly: that case leaves two nodes dead with replacements turned off, and `verify` needs all three replicas.
 
-The audit had always brought a dead node back before it looked for progress, so it could not see a group wait for one. And a `power_loss` in `bench` left the node's notes in memory, so no scenario had a true reset. Both now have them.
+The audit had always brought a dead node back before it looked for progress, so it could not see a group wait for one. And a `power_loss` in `bench` left the node's notes in memory, so no scenario had a true reset. Both now have them. The audit's first runs never struck before the history had come: with a wait of 2 s, its small histories were copied before it had seen the third voter. So the fault now sets the wait itself.
+
+`long-run`'s faults at their own pace on ten groups gave each group ten times its share, and left the checker no core. That run refused reads in its third minute, when a group had two resets beside a node that was down, and we stopped it. `scenarios/second-faults.toml` has twice the share.
 
 ## Not built: a removed group that rests
 

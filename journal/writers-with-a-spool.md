@@ -27,3 +27,7 @@ That gateway knew its sensors beforehand, and `write` does not. `adopts_on_arriv
 - **A bad line** costs only itself. InfluxDB 2 refuses the whole body, but agents drop a batch that gets 400, so that would lose the good lines.
 - **A rival writer** gives 503 and not 422, so that the agent keeps the values.
 - **Speed.** A table finds a sensor by the bytes of its series and field as they were sent, so a usual line is neither unescaped nor sorted. `write --format line` goes through the slower path of JSON records, since it prints an answer for each line anyway.
+
+A profile of `serve` then showed a fifth of its time in the HTTP library. It reads only as much as its buffer has room for, and a new buffer has 512 bytes. That was mended together with three smaller things: a series' fields are tried in their last order before they are hashed, a decimal of up to 15 digits is read in one pass, and the table of values is sized beforehand. Side by side on four cores each, the rate rose from 6.7 and 6.2 M values a second to 9.2 and 8.8. The four were not timed apart.
+
+Frames that have no sensor yet still wait in files of their own (`src/devices/waiting_files.h`), and not in the spool.
