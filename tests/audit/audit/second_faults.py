@@ -39,20 +39,28 @@ def _spoil(scene: Scene, node: str, how: str) -> None:
         scene.lasts(f"{node} {how}")
 
 
+def _replace_after(scene: Scene, wait: str) -> None:
+    wait_for(scene.record, "a new wait", lambda: scene.site.operate("replace", "--after", wait))
+
+
 def _strike_again(scene: Scene, first: list[str], second: str) -> None:
     site = scene.site
     how = scene.draw.choice(["is reset", "loses its disk", "gets an old disk"])
     if how == "gets an old disk":
         copy_disk(scene, second)
     wait_for(scene.record, f"leave to stop {first}", lambda: _can_stop(site, first))
+    _replace_after(scene, "30s")  # The vote moves after a sixth of that, and the history waits.
     with dead(scene, first):
         site.note(f"{first} are dead")
         wait_for(scene.record, "three voters again", lambda: _can_stop(site, [second]))
-        time.sleep(scene.draw.choice([0, 0, scene.draw.uniform(0, 2.5)]))
+        if scene.draw.random() < 0.6:
+            _replace_after(scene, "2s")  # So the copy of history begins.
+            time.sleep(scene.draw.uniform(0, 2.5))
         short = [group["id"] for group in _groups(scene) if group["short_of_copies"]]
         site.note(f"the groups {short} have yet to copy their history")
         _spoil(scene, second, how)
         _await_pictures(scene, f"{first} died and {second} {how}")
+    _replace_after(scene, site.replace_after)
 
 
 def strike_beside_a_newcomer(scene: Scene) -> None:

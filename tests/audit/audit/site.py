@@ -167,6 +167,7 @@ class Site(Client):
         self._collectors_file = self.cluster_file
         self.programs = dict.fromkeys(self.hosts, program)
         self.isolated = isolated
+        self.replace_after = "30s"
         self.crashes: list[str] = []
         self.deaths: list[Ill] = []
         self._dead_since: dict[str, float] = {}

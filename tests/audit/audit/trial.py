@@ -167,7 +167,8 @@ class Trial:
             site.run("dataset", "set", "live", "--retention", f"{RETENTION_S}s").check_returncode()
             record.retention = RETENTION_S * 10**9
         if self._seed % 2 == 0:
-            site.run("replace", "--after", "2s").check_returncode()
+            site.replace_after = "2s"
+            site.run("replace", "--after", site.replace_after).check_returncode()
         with load(site, record, self._seed, period_s) as clients, contextlib.ExitStack() as extras:
             self._set_retentions()
             self._rest()
