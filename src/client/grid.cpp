@@ -1,10 +1,8 @@
 #include "freezeframe/grid.h"
 
-#include <deque>
-
 #include "client/derived_reads.h"
 #include "client/moved_sensors.h"
-#include "client/picture_size.h"
+#include "client/picture_sequence.h"
 #include "client/span_parts.h"
 #include "text/time_text.h"
 
@@ -13,10 +11,6 @@ namespace {
 
 // A day at 100 a second.
 constexpr std::int64_t steps_max = 10'000'000;
-
-// Pictures are asked for ahead, so that they do not wait for each other's round trips.
-constexpr std::size_t pictures_ahead_max = 32;
-constexpr std::size_t bytes_ahead_max = 64 << 20;
 
 // The instants of the grid in a span. If there is none, `last` lies before `first`.
 struct Grid {
@@ -111,19 +105,12 @@ Result<> pictures_every(Reader& reader, Instant from, Instant to, Duration step,
                         const std::function<Result<>(const Picture&)>& each) {
   const Grid grid = TRY(grid_in(from, to, step));
   const ReadOptions pinned = TRY(options_for_parts(reader, to, options));
-  std::deque<std::future<Result<Picture>>> asked;
-  std::size_t ahead = 1;
-  for (Instant next = grid.first; next <= grid.last || !asked.empty(); asked.pop_front()) {
-    for (; next <= grid.last && asked.size() < ahead; next += step)
-      asked.push_back(
-          reads::launch<Picture>([&](auto done) { reader.async_at(next, pinned, done); }));
-    const Picture picture = TRY(asked.front().get());
-    const std::size_t bytes =
-        picture_bytes(picture.records->size(), picture.records->values.size());
-    ahead = std::min(bytes_ahead_max / (bytes + 1) + 1, pictures_ahead_max);
-    TRY(each(picture));
-  }
-  return {};
+  return read_picture_sequence(
+      reader, (grid.last - grid.first) / step + 1,
+      [&](std::int64_t nth) { return grid.first + nth * step; }, pinned,
+      [&](std::int64_t, const Result<Picture>& picture) -> Result<> {
+        return picture ? each(*picture) : fail(picture.error());
+      });
 }
 
 Result<> summary_every(Reader& reader, Instant from, Instant to, Duration step,

@@ -1,13 +1,8 @@
 #include "client/matrix.h"
 
-#include <cmath>
-
-#include "base/numbers.h"
+#include "client/latest_numbers.h"
 #include "client/read_options.h"
-#include "client/span_parts.h"
 #include "reader/schedule.h"
-#include "text/record_printer.h"
-#include "wire/quality.h"
 
 namespace freezeframe {
 namespace {
@@ -19,25 +14,9 @@ constexpr std::size_t matrix_values_max = 1 << 30;
 // Each part is a range of its own, so it should be many blocks long.
 constexpr std::size_t values_in_a_part = 1 << 22;
 
-// The longest after its stamp that a record of the sensor is not stale.
-Duration time_fresh(const Sensor& sensor) {
-  Duration fresh{};
-  for (Duration stale = end_of_time - beginning_of_time; stale - fresh > 1ns;) {
-    const Duration middle = fresh + (stale - fresh) / 2;
-    (is_stale(sensor, beginning_of_time, beginning_of_time + middle) ? stale : fresh) = middle;
-  }
-  return fresh;
-}
-
 bool fits_a_float32(ChannelType type) {
   using enum ChannelType;
   return type == float32 || type == int16 || type == uint16 || type == boolean;
-}
-
-std::uint32_t offset_in(const Layout& layout, std::size_t channel) {
-  std::uint32_t offset = 0;
-  for (const Field& field : std::span(layout).first(channel)) offset += field.size;
-  return offset;
 }
 
 // Takes each sensor's records in order, and writes each value into the rows up to the next record.
@@ -47,24 +26,19 @@ class MatrixFiller {
       : reader_(reader), schedule_(schedule) {}
 
   Result<> choose(Instant to, const ReadOptions& given) {
-    options_ = TRY(options_for_parts(reader_, to, given));
-    const CatalogView chosen = TRY(reader_.catalog_at(to, options_));
-    options_.sensors = chosen.sensors;
-    const reads::DatasetPtr stored = reader_.dataset();
-    // A channel may be judged by a quality word that was not selected.
-    const auto has_words = [&](SensorId id) {
-      return std::ranges::any_of(qualities_of(*stored->find(id)->schema), &Quality::has_value);
-    };
-    const bool reads_whole =
-        !options_.derive.empty() || std::ranges::any_of(chosen.sensors, has_words);
-    if (reads_whole) options_.channels.clear();
-    read_ = reads_whole ? TRY(reader_.catalog_at(to, options_)).dataset : chosen.dataset;
-    for (const SensorId id : chosen.sensors)
-      TRY(add_sensor(*chosen.dataset->find(id), reads_whole ? stored->find(id) : nullptr));
-    if (sources_.empty() && !chosen.sensors.empty())
+    TRY(numbers_.choose(reader_, to, given));
+    const std::vector<Track>& tracks = numbers_.tracks();
+    for (const Track& track : tracks) {
+      for (std::size_t column = track.first; column < track.end; ++column) {
+        const Channel& channel = *numbers_.columns()[column].channel;
+        matrix.columns.push_back({track.sensor->id, track.sensor->name, channel});
+        if (!fits_a_float32(channel.field.type)) matrix.type = ChannelType::float64;
+      }
+    }
+    if (matrix.columns.empty() && !tracks.empty())
       return fail(ErrorCode::usage, "a matrix needs a channel that holds numbers");
     const auto is_wide = [](const Track& track) { return track.end - track.first > 1; };
-    if (std::ranges::none_of(tracks_, is_wide)) return {};
+    if (std::ranges::none_of(tracks, is_wide)) return {};
     for (Matrix::Column& column : matrix.columns) column.name += '/' + column.channel.name;
     return {};
   }
@@ -77,115 +51,55 @@ class MatrixFiller {
       matrix.times[row] = schedule_.time_of(first + static_cast<std::int64_t>(row));
       instants_[row] = schedule_.instant_of(first + static_cast<std::int64_t>(row));
     }
-    matrix.values.resize(rows * sources_.size() * number_size(matrix.type));
+    matrix.values.resize(rows * matrix.columns.size() * number_size(matrix.type));
     if (matrix.values.empty()) return {};
-    for (Track& track : tracks_) track.filled = 0;
-    if (!reached_) TRY(add(*TRY(reader_.at(reached_.emplace(instants_[0]), options_)).records));
+    filled_.assign(numbers_.tracks().size(), 0);
+    const ReadOptions& options = numbers_.options();
+    if (!reached_) TRY(add(*TRY(reader_.at(reached_.emplace(instants_[0]), options)).records));
     const auto add_page = [&](const Records& page) {
       if (on_step) on_step();
       return add(page);
     };
-    TRY(reader_.range(*std::exchange(reached_, instants_.back()), instants_.back(), options_,
+    TRY(reader_.range(*std::exchange(reached_, instants_.back()), instants_.back(), options,
                       add_page, RangeOrder::stored));
-    for (Track& track : tracks_) fill_before(end_of_time, track);
+    for (std::size_t place = 0; place < filled_.size(); ++place) fill_before(end_of_time, place);
     return {};
   }
 
   Matrix matrix;
 
  private:
-  // Where one column's values come from.
-  struct Source {
-    std::uint32_t offset = 0;
-    ChannelType type = ChannelType::float32;
-    Quality quality;
-    bool is_derived = false;  // It is then NaN wherever it is bad, whatever the record's flags.
-    double value = NAN;       // That of the latest record.
-  };
-
-  struct Track {
-    const Layout* layout = nullptr;
-    std::size_t first = 0;  // Its columns.
-    std::size_t end = 0;
-    Duration fresh_for{};
-    Instant stamp;  // Of the latest record.
-    std::size_t filled = 0;
-  };
-
-  // `stored` is given if the records that are read have all its channels, and then the derived.
-  Result<> add_sensor(const Sensor& sensor, const Sensor* stored) {
-    const Schema& schema = *read_->find(sensor.id)->schema;
-    const std::vector<Quality> qualities =
-        stored != nullptr ? qualities_of(*stored->schema) : std::vector<Quality>();
-    Track track{&schema.layout, sources_.size(), sources_.size(), time_fresh(sensor)};
-    auto found = schema.channels.begin();
-    for (const Channel& channel : sensor.schema->channels) {
-      if (is_bytes(channel.field.type)) continue;
-      found = std::ranges::find(found, schema.channels.end(), channel.name, &Channel::name);
-      if (found == schema.channels.end()) return reads::not_as_stored(sensor.id);
-      const std::size_t place = found - schema.channels.begin();
-      Source source{offset_in(schema.layout, place), channel.field.type};
-      source.is_derived = stored != nullptr && place >= qualities.size();
-      if (place < qualities.size()) source.quality = qualities[place];
-      if (source.quality && source.quality->word)
-        source.quality->word->offset = offset_in(schema.layout, source.quality->word->channel);
-      sources_.push_back(source);
-      matrix.columns.push_back({sensor.id, sensor.name, channel});
-      if (!fits_a_float32(source.type)) matrix.type = ChannelType::float64;
-    }
-    track.end = sources_.size();
-    tracks_.push_back(track);
-    return {};
-  }
+  using Track = LatestNumbers::Track;
 
   template <class Number>
-  void fill_before(Instant stamp, Track& track) {
+  void fill_before(Instant stamp, std::size_t place) {
+    const Track& track = numbers_.tracks()[place];
     const std::size_t rows = instants_.size();
-    for (std::size_t& row = track.filled; row < rows && instants_[row] < stamp; ++row) {
-      const bool is_fresh = instants_[row] - track.stamp <= track.fresh_for;
+    for (std::size_t& row = filled_[place]; row < rows && instants_[row] < stamp; ++row) {
+      const bool is_fresh = track.is_fresh_at(instants_[row]);
       for (std::size_t column = track.first; column < track.end; ++column) {
         store(&matrix.values[(column * rows + row) * sizeof(Number)],
-              static_cast<Number>(is_fresh ? sources_[column].value : NAN));
+              static_cast<Number>(is_fresh ? numbers_.columns()[column].value : NAN));
       }
     }
   }
 
-  void fill_before(Instant stamp, Track& track) {
-    matrix.type == ChannelType::float32 ? fill_before<float>(stamp, track)
-                                        : fill_before<double>(stamp, track);
+  void fill_before(Instant stamp, std::size_t place) {
+    matrix.type == ChannelType::float32 ? fill_before<float>(stamp, place)
+                                        : fill_before<double>(stamp, place);
   }
 
   Result<> add(const Records& records) {
-    const std::vector<SensorId>& sensors = *options_.sensors;
-    Track* track = nullptr;
-    for (std::size_t row = 0; row < records.size(); ++row) {
-      const SensorId sensor = records.sensor[row];
-      if (row == 0 || sensor != records.sensor[row - 1] ||
-          records.layout[row] != records.layout[row - 1]) {
-        const auto found = std::ranges::lower_bound(sensors, sensor);
-        if (found == sensors.end() || *found != sensor) return reads::not_as_stored(sensor);
-        track = &tracks_[found - sensors.begin()];
-        if (*track->layout != *records[row].layout) return reads::not_as_stored(sensor);
-      }
-      fill_before(records.stamp[row], *track);
-      track->stamp = records.stamp[row];
-      const ByteSpan values = records.values_of(row);
-      for (Source& source : std::span(sources_).first(track->end).subspan(track->first)) {
-        const bool is_shown =
-            source.is_derived || is_good(source.quality, records.flags[row], values);
-        source.value = is_shown ? number_at(values.data() + source.offset, source.type) : NAN;
-      }
-    }
-    return {};
+    return numbers_.add(
+        records, [this](std::size_t place, Instant stamp) { fill_before(stamp, place); },
+        [](std::size_t) {});
   }
 
   Reader& reader_;
   const reads::ReportSchedule schedule_;
-  ReadOptions options_;
-  reads::DatasetPtr read_;  // It describes the records that are read.
-  std::vector<Source> sources_;
-  std::vector<Track> tracks_;      // One for each of the options' sensors.
-  std::vector<Instant> instants_;  // Those of the rows' pictures.
+  LatestNumbers numbers_;
+  std::vector<std::size_t> filled_;  // The rows of each track that have their values.
+  std::vector<Instant> instants_;    // Those of the rows' pictures.
   std::optional<Instant> reached_;
 };
 

@@ -1,0 +1,83 @@
+#include "client/latest_numbers.h"
+
+#include "client/span_parts.h"
+#include "text/record_printer.h"
+
+namespace freezeframe {
+namespace {
+
+Duration time_fresh(const Sensor& sensor) {
+  Duration fresh{};
+  for (Duration stale = end_of_time - beginning_of_time; stale - fresh > Duration(1);) {
+    const Duration middle = fresh + (stale - fresh) / 2;
+    (is_stale(sensor, beginning_of_time, beginning_of_time + middle) ? stale : fresh) = middle;
+  }
+  return fresh;
+}
+
+std::uint32_t offset_in(const Layout& layout, std::size_t channel) {
+  std::uint32_t offset = 0;
+  for (const Field& field : std::span(layout).first(channel)) offset += field.size;
+  return offset;
+}
+
+}  // namespace
+
+Result<> LatestNumbers::choose(Reader& reader, Instant to, const ReadOptions& given) {
+  options_ = TRY(options_for_parts(reader, to, given));
+  const CatalogView chosen = TRY(reader.catalog_at(to, options_));
+  chosen_ = chosen.dataset;
+  options_.sensors = chosen.sensors;
+  const reads::DatasetPtr stored = reader.dataset();
+  // A channel may be judged by a quality word that was not selected.
+  const auto has_words = [&](SensorId id) {
+    return std::ranges::any_of(qualities_of(*stored->find(id)->schema), &Quality::has_value);
+  };
+  const bool reads_whole =
+      !options_.derive.empty() || std::ranges::any_of(chosen.sensors, has_words);
+  if (reads_whole) options_.channels.clear();
+  read_ = reads_whole ? TRY(reader.catalog_at(to, options_)).dataset : chosen_;
+  for (const SensorId id : chosen.sensors)
+    TRY(add_sensor(*chosen_->find(id), reads_whole ? stored->find(id) : nullptr));
+  return {};
+}
+
+void LatestNumbers::forget_values() {
+  for (Column& column : columns_) column.value = NAN;
+}
+
+// `stored` is given if the records that are read have all its channels, and then the derived.
+Result<> LatestNumbers::add_sensor(const Sensor& sensor, const Sensor* stored) {
+  const Schema& schema = *read_->find(sensor.id)->schema;
+  const std::vector<Quality> qualities =
+      stored != nullptr ? qualities_of(*stored->schema) : std::vector<Quality>();
+  Track track{&sensor, &schema.layout, columns_.size(), columns_.size(), time_fresh(sensor)};
+  auto found = schema.channels.begin();
+  for (const Channel& channel : sensor.schema->channels) {
+    if (is_bytes(channel.field.type)) continue;
+    found = std::ranges::find(found, schema.channels.end(), channel.name, &Channel::name);
+    if (found == schema.channels.end()) return reads::not_as_stored(sensor.id);
+    const std::size_t place = found - schema.channels.begin();
+    Column column{&channel, offset_in(schema.layout, place), channel.field.type};
+    column.is_derived = stored != nullptr && place >= qualities.size();
+    if (place < qualities.size()) column.quality = qualities[place];
+    if (column.quality && column.quality->word)
+      column.quality->word->offset = offset_in(schema.layout, column.quality->word->channel);
+    columns_.push_back(column);
+  }
+  track.end = columns_.size();
+  tracks_.push_back(track);
+  return {};
+}
+
+Result<std::size_t> LatestNumbers::place_of(const Record& record) const {
+  const std::vector<SensorId>& sensors = *options_.sensors;
+  const SensorId sensor = record.key.sensor;
+  const auto found = std::ranges::lower_bound(sensors, sensor);
+  if (found == sensors.end() || *found != sensor) return reads::not_as_stored(sensor);
+  const std::size_t place = found - sensors.begin();
+  if (*tracks_[place].layout != *record.layout) return reads::not_as_stored(sensor);
+  return place;
+}
+
+}  // namespace freezeframe
