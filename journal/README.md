@@ -127,6 +127,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Holding the retention for triggers](holding-the-retention-for-triggers.md) | What keeps a span until its trigger has checked it? | Its progress, in the directory and in each group's settings. |
 | [Tables that scale](tables-that-scale.md) | Why did a small range take gigabytes in pandas? | Each channel's name was a column. Long tables and aliases are linear. |
 | [SQL in DuckDB](sql-in-duckdb.md) | How does SQL reach the store? | By an extension on DuckDB's stable interface. |
+| [Dashboards through Prometheus](dashboards-through-prometheus.md) | How does Grafana reach the store? | By Prometheus's remote read, thinned only for a plain selector. |
 | [Credentials for some sensors](credentials-for-some-sensors.md) | Where is a guest kept to its sensors? | In `serve`. Nodes refuse its credential. |
 | [Pictures of slow sensors](pictures-of-slow-sensors.md) | What does a picture of a million sensors cost? | What has changed since the reader's last. |
 | [A rush of analysts](a-rush-of-analysts.md) | How are 200 scans served? | A few at a time. |

@@ -10,6 +10,7 @@
 #include "runtime/clock.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
+#include "web/prometheus/messages.h"
 
 namespace freezeframe::web {
 namespace {
@@ -73,8 +74,9 @@ std::atomic<bool> last_line_failed = false;
 
 // A console asks for the two that are left out every second, and they have no records.
 bool is_logged(const Request& request) {
-  return is_write(request.path) || (request.path.starts_with("/v1/") &&
-                                    request.path != "/v1/status" && request.path != "/v1/extent");
+  return is_write(request.path) || request.path == prometheus::read_path ||
+         (request.path.starts_with("/v1/") && request.path != "/v1/status" &&
+          request.path != "/v1/extent");
 }
 
 bool write_line(const Request& request, std::string_view event, const Json& details) {

@@ -1,7 +1,11 @@
-# It faces the network, so it is the system's and gets its fixes, as OpenSSL is.
-find_library(z_shared libz.so REQUIRED)
-find_library(z_archive libz.a)
-target_link_libraries(${library} PUBLIC $<IF:${links_archives},${z_archive},${z_shared}>)
+# These face the network, so they are the system's and get its fixes, as OpenSSL is.
+foreach(name z snappy re2)
+  find_library(${name}_shared lib${name}.so REQUIRED)
+  find_library(${name}_archive lib${name}.a)
+  target_link_libraries(${library} PUBLIC
+                        $<IF:${links_archives},${${name}_archive},${${name}_shared}>)
+endforeach()
+find_path(protozero_headers protozero/pbf_reader.hpp REQUIRED)
 
 # The console's files go into the program.
 set(type_of.html "text/html")

@@ -2,6 +2,7 @@
 
 #include "console_files.h"
 #include "web/access_log.h"
+#include "web/prometheus/messages.h"
 
 namespace freezeframe::web {
 namespace {
@@ -37,6 +38,7 @@ constexpr std::array read_routes{
     Route{"/v1/export", serve_export, Open::to_guests},
     Route{"/v1/firings", serve_firings},
     Route{"/v1/audit", serve_audit},
+    Route{prometheus::read_path, serve_remote_read, Open::to_guests},
 };
 // clang-format on
 
@@ -74,11 +76,12 @@ Result<> run(std::string_view path, Call& call) {
 Result<> answer(const Request& request, Call& call) {
   TRY(call.response.check_rights());
   if (takes_line_protocol(request.path)) return serve_line_protocol(request, call);
-  Result<> outcome = request.posts ? serve_write(request, call) : run(request.path, call);
+  Result<> outcome = is_write(request.path) ? serve_write(request, call) : run(request.path, call);
   // The dataset may have been dropped since its reader connected, and another given its name.
   if (!outcome && outcome.error().code == ErrorCode::lost && call.response.untouched() &&
-      request.reads) {
+      !is_write(request.path)) {
     call.site.forget_reader(Query(request).take("dataset").value_or(call.site.default_dataset()));
+    if (request.posts) return outcome;  // Its body cannot be read again.
     call.query = Query(request);
     if (call.guest) call.guest.emplace(request.client->sensors);
     outcome = run(request.path, call);

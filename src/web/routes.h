@@ -36,6 +36,9 @@ Result<> serve_write(const Request& request, Call& call);
 Result<> serve_line_protocol(const Request& request, Call& call);
 Result<> serve_ping(Call& call);
 
+// remote_read.cpp
+Result<> serve_remote_read(Call& call);
+
 // watch.cpp
 Result<> serve_watch(Call& call);
 Result<> serve_followed_events(Call& call, const std::vector<std::string>& conditions);

@@ -12,6 +12,7 @@
 #include "runtime/timing.h"
 #include "web/access_log.h"
 #include "web/connection.h"
+#include "web/prometheus/messages.h"
 #include "web/revocations.h"
 
 namespace freezeframe::web {
@@ -98,8 +99,9 @@ class Server::Impl {
   [[noreturn]] void run(Handler handler) {
     connections_.handler = [this, handler = std::move(handler)](const Request& request,
                                                                 Response& response) -> Result<> {
-      if (const bool writes = is_write(request.path); writes ? !request.posts : !request.reads) {
-        const std::string allowed = writes ? "POST" : "GET, HEAD";
+      const bool has_body = is_write(request.path) || request.path == prometheus::read_path;
+      if (has_body ? !request.posts : !request.reads) {
+        const std::string allowed = has_body ? "POST" : "GET, HEAD";
         const Error refusal{ErrorCode::usage, "this page takes only " + allowed};
         log_refusal(request, refusal);
         response.refuse(refusal);

@@ -57,6 +57,7 @@ def test_each_page_gives_a_guest_just_its_sensors_or_nothing(site: TlsSite) -> N
 
     # So a page that is added later is tried too.
     tried = {"sensors", "extent", "status", *(page for page, _ in reads)}
+    tried.add("/api/v1/read")  # By test_dashboards.py, since it needs a Prometheus.
     others = [page for page in re.findall(r", (/[\w/]+)", site.ask("nora", "nothing")[1].decode())
               if page.removeprefix("/v1/") not in tried]
     assert "/v1/digest" in others

@@ -1,0 +1,89 @@
+// The page that a Prometheus reads from. docs/dashboards.md describes it.
+#include "text/time_text.h"
+#include "web/prometheus/samples.h"
+#include "web/routes.h"
+
+namespace freezeframe::web {
+namespace prometheus {
+namespace {
+
+// A body is held whole, whatever its size, until it is parsed.
+Allowance bodies_in_progress(64, "remote reads are being received already");
+
+// A sample is held as it is gathered, encoded and compressed. A series has its labels too.
+constexpr std::size_t bytes_of_a_sample = 48;
+constexpr std::size_t samples_like_a_series = 16;
+constexpr std::size_t samples_max = 10'000'000;
+Allowance samples_in_progress(2048, "MiB of remote reads are being gathered", mebibyte);
+
+// The memory of one request's answer.
+class Room {
+ public:
+  explicit Room(const Response& response) : response_(response) {}
+
+  Result<> take(std::size_t samples) {
+    if (response_.client_has_gone()) return fail(ErrorCode::failed, "the client has gone");
+    samples_ += samples;
+    if (samples_ > samples_max) {
+      return fail(ErrorCode::usage,
+                  "the answer is too large: shorten the span, select fewer series, or use a plain "
+                  "selector, which is thinned to the step");
+    }
+    while (shares_.size() < samples_ * bytes_of_a_sample / mebibyte)
+      shares_.push_back(TRY(samples_in_progress.take(response_.guest_name, mebibyte)));
+    return {};
+  }
+
+ private:
+  const Response& response_;
+  std::size_t samples_ = 0;
+  std::vector<Allowance::Share> shares_;
+};
+
+Result<std::vector<Selector>> receive_selectors(Response& response) {
+  const Allowance::Share turn = TRY(bodies_in_progress.take(response.guest_name));
+  return parse_request(TRY(response.read_body(400)));
+}
+
+// Empty if nothing is to be thinned.
+Result<std::optional<Millis>> take_lookback(Query& query) {
+  const Result<Duration> lookback = parse_duration(query.take("lookback").value_or("5m"));
+  if (!lookback || *lookback < std::chrono::milliseconds(1))
+    return fail(ErrorCode::usage, "`lookback` is Prometheus's --query.lookback-delta, such as 5m");
+  if (TRY(query.take_flag("unthinned"))) return std::optional<Millis>();
+  return std::optional<Millis>(*lookback / std::chrono::milliseconds(1));
+}
+
+Result<> answer_selectors(Call& call) {
+  const std::vector<Selector> selectors = TRY(receive_selectors(call.response));
+  for (const char* name : {"with_late", "revision", "format"}) {
+    if (call.query.has(name)) return fail(ErrorCode::usage, "this page takes no `{}`", name);
+  }
+  const std::optional<Millis> lookback = TRY(take_lookback(call.query));
+  Read read = TRY(call.take_read(Shape::endless_rows, {}));
+  read.options.current_names = true;
+  CatalogView view = TRY(read.reader->catalog_now(read.options));
+  if (call.guest) {
+    call.guest->is_streaming = false;
+    view.dataset = call.guest->without_private_tags(*view.dataset);
+  }
+  Room room(call.response);
+  AnswerWriter answer;
+  for (const Selector& selector : selectors) {
+    std::vector<MatchedChannel> matched = TRY(match_channels(view, selector.matchers));
+    TRY(room.take(matched.size() * samples_like_a_series));
+    answer.add_result(
+        TRY(read_series(*read.reader, read.options, std::move(matched),
+                        plan_for(selector, lookback), std::bind_front(&Room::take, &room))));
+  }
+  call.response.type = "application/x-protobuf";
+  call.response.headers.emplace_back("Content-Encoding", "snappy");
+  return call.response.write(answer.finish());
+}
+
+}  // namespace
+}  // namespace prometheus
+
+Result<> serve_remote_read(Call& call) { return prometheus::answer_selectors(call); }
+
+}  // namespace freezeframe::web
