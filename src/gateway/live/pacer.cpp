@@ -116,7 +116,9 @@ Duration Pacer::plan_period(const Cut& cut) const {
   // Any period between these two would cut a batch just ahead of the awaited one.
   if (cut.seal < pictured_ + times(set, pictures_apart))
     wanted = times(set, wanted > times(set, pictures_apart) ? stretch_max : between_pictures);
-  const Duration seal_age = context_.clock - std::max(cut.seal, context_.clock - 1h);
+  // A stream that is behind rests by its own rule, and needs all of its grace if it then stalls.
+  const Instant least = context_.clock - context_.dataset->longest_lateness();
+  const Duration seal_age = context_.clock - std::max(cut.seal, least) - behind_;
   return std::max(
       std::clamp(std::max(wanted, cut.writers * period_per_writer), set, times(set, stretch_max)),
       std::min((seal_age - set) / age_per_period, overdue_after_max()));
