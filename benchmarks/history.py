@@ -1,20 +1,16 @@
 #!/usr/bin/python3
 """Times reads of blocks on a running cluster, and checks their answers.
 
-Each group has 400 sensors at 1,000 records a second. With --clickhouse it gives the same rows to
-that server, on the same cores, and asks it the same questions. It needs `make benchmarks`.
+Each group has 400 sensors at 1,000 records a second. It needs `make benchmarks`.
 """
 
 import argparse
 import contextlib
 import os
-import socket
 import subprocess
 import sys
 import tempfile
 import time
-import urllib.parse
-import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -24,13 +20,12 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "system"))
 
 from bits_per_value import await_blocks  # noqa: E402
-from harness import PROGRAM, Cluster, eventually  # noqa: E402
+from harness import PROGRAM, Cluster  # noqa: E402
 from python_package import freezeframe  # noqa: E402
 from tiers import Site  # noqa: E402
 
 START = 10**18
 MS = 10**6
-HTTP_PORT = 8123
 Reads = dict[str, Callable[[], object]]
 
 
@@ -157,67 +152,10 @@ def time_without_python(cluster: Cluster, data: Data, repeats: int) -> None:
         print(f"  {name:22} {rates} M records/s", flush=True)
 
 
-def ask(query: str, body: bytes = b"") -> bytes:
-    url = f"http://127.0.0.1:{HTTP_PORT}/?query={urllib.parse.quote(query)}"
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, body) as answer:
-        return bytes(answer.read())
-
-
-def time_clickhouse(program: str, folder: Path, order: str, data: Data, repeats: int) -> None:
-    folder.mkdir()
-    (folder / "config.xml").write_text(
-        f"<yandex><path>{folder}/</path><listen_host>127.0.0.1</listen_host>"
-        f"<http_port>{HTTP_PORT}</http_port><mark_cache_size>5368709120</mark_cache_size>"
-        "<profiles><default/></profiles><quotas><default/></quotas><users><default><password/>"
-        "<networks><ip>127.0.0.1</ip></networks><profile>default</profile><quota>default</quota>"
-        "</default></users><timezone>UTC</timezone>"
-        "<logger><level>error</level></logger></yandex>")
-    with subprocess.Popen([program, f"--config-file={folder}/config.xml"], cwd=folder,
-                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
-        try:
-            with socket.socket() as probe:
-                eventually(lambda: server.poll() or not probe.connect_ex(("127.0.0.1", HTTP_PORT)))
-            columns = "".join(f", {name} Float32" for name in data.channels)
-            ask(f"CREATE TABLE past (sensor UInt32, time Int64{columns}) "
-                f"ENGINE = MergeTree ORDER BY ({order})")
-            for rows in data.pieces():
-                ask("INSERT INTO past FORMAT RowBinary", rows.tobytes())
-            eventually(lambda: not ask("OPTIMIZE TABLE past FINAL")
-                       and int(ask("SELECT count() FROM system.parts WHERE active")) == 1)
-            files = list(Path(ask("SELECT path FROM system.parts WHERE active").decode().strip())
-                         .iterdir())
-            size = sum(path.stat().st_size for path in files)
-            print(f"ClickHouse {ask('SELECT version()').decode().strip()}, by {order}: "
-                  f"{size / data.records:.1f} bytes a record")
-            measure(reads_of_clickhouse(data), data, [server.pid], files, repeats)
-        finally:
-            server.kill()
-
-
-def reads_of_clickhouse(data: Data) -> Reads:
-    """Its ranges come in any order, so it is spared sorting them."""
-    def select(lead: str, each: str, channels: list[str], rest: str = "") -> bytes:
-        return ask(f"SELECT {lead}, {', '.join(map(each.format, channels))} FROM past {rest} "
-                   "FORMAT Native")
-
-    window = f"sensor, intDiv(time - {START + 1}, {data.steps * MS // 100}) AS w, count()"
-    totals = "min({0}), avg({0}), max({0})"
-    every, one = data.channels, data.channels[-1:]
-    return {
-        "cold picture": lambda: select("sensor", "{}", every,
-                                       f"WHERE time = {data.any_instant() // MS * MS}"),
-        "range": lambda: select("sensor, time", "{}", every),
-        "range, one channel": lambda: select("sensor, time", "{}", one),
-        "summary": lambda: select(window, totals, every, "GROUP BY sensor, w"),
-        "summary, one channel": lambda: select(window, totals, one, "GROUP BY sensor, w"),
-    }
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in ("groups", 1), ("seconds", 20), ("channels", 6), ("repeats", 3):
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--clickhouse", metavar="SERVER", help="the path of clickhouse-server")
     options = parser.parse_args()
     data = Data(options.groups, options.seconds, options.channels)
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
@@ -225,9 +163,6 @@ def main() -> None:
         time_freezeframe(site.cluster(site.folder(), options.groups), data, options.repeats)
         with contextlib.redirect_stdout(None):  # The nodes' logs.
             stack.close()
-    for order in ("sensor, time", "time, sensor") if options.clickhouse else ():
-        with tempfile.TemporaryDirectory() as folder:
-            time_clickhouse(options.clickhouse, Path(folder) / "peer", order, data, options.repeats)
 
 
 if __name__ == "__main__":

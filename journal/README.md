@@ -99,6 +99,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Cheap blocks](cheap-blocks.md) | Should each replica rewrite, or only one? | Each, a sensor at a time, with no hashing on the live path. One rewriter would save about 15% of it. |
 | [Rewriting from memory](rewriting-from-memory.md) | Can rewriting meet its budget, or should a replica fetch its peers' block? | It costs about 0.7 of what it did, which misses the budget. Fetching was built, and saved under 2% of the fleet's CPU. |
 | [Scans send stored runs](scans-send-stored-runs.md) | Can a scan keep up with a column store? | With DuckDB, yes, if readers decode. Reads of a few milliseconds still lose. |
+| [Short reads in one round trip](short-reads-in-one-round-trip.md) | How do reads compare with a modern ClickHouse? | Short ones win once their questions go together. Long scans are level at best. |
+| [A year of files](a-year-of-files.md) | What grows with the history? | No longer memory, the start, the work for a block or the tier's audit. The count of files does. |
 | [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
 | [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
 | [The nodes' share](the-nodes-share.md) | Where does a replica's CPU go? | Into rewriting, which now packs channels side by side, and into turns that start cold. |

@@ -118,7 +118,7 @@ and the system tests `old_data`, `repair`, `backup`, `holds`, `restore_into_old_
 
 1. **Decide the order of pages** together with the merged files, as above. Today one channel is sent alone, but is not read from the disk alone.
 2. **Pictures are level only when warm,** and within the noise. A tile is twice as large, and cold pictures were not timed.
-3. **A merge still writes the first format,** since the copier has no config. That is safe, but such blocks lack pages.
+3. A merge wrote the first format. [It now writes the second](a-year-of-files.md).
 4. **Refusal by 0.8.0 was only read from its code.** It calls a table of contents of version 2 invalid, which is not damage, so it deletes nothing. Test that with the real program, on a folder, a backup and a tier. A restore into nodes of 0.8.0 should be refused before it starts.
-5. **Golden bytes** cover a run, but no whole file. Add one, and a cluster to the old data.
+5. **Add a cluster to the old data.** Golden bytes now cover whole files.
 6. `docs/storage.md` and `docs/sizing.md` still describe slices of 64 records. Delete the two sketches, or make the replay a command of `storage-bench`.
