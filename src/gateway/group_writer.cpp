@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "gateway/live/notes.h"
+#include "gateway/live/slack.h"
 #include "gateway/spool/spool.h"
 #include "stream/timing.h"
 
@@ -27,16 +28,6 @@ bool has_a_move_to_seal(const GroupState& group) {
     if (sensor.gone_to && sensor.stayed_until > group.drafts.seal()) return true;
   }
   return false;
-}
-
-// For how long a cause that is asked for may lie unread. Reading each record as it comes takes
-// thousands of turns a second, and gains little where every picture waits out a long lateness.
-Duration slack_for_causes(const GroupState& group) {
-  constexpr int lag_per_slack = 24;
-  constexpr Duration slack_min = 500us;
-  const Instant clock = group.context.clock;
-  const Duration lag = clock - std::max(group.drafts.seal(), clock - group.stream.lateness());
-  return lag >= lag_per_slack * slack_min ? lag / lag_per_slack : 0ns;
 }
 
 }  // namespace
@@ -517,8 +508,9 @@ bool GroupWriter::on_acked(const Batch& batch) {
 Uptime GroupWriter::on_turn(bool any_guarded) {
   Uptime next = questions_.review();
   if (!questions_.empty()) {
+    const Duration slack = slack_behind(context_.clock, group_.drafts.seal(), stream().lateness());
     context_.records_awaited_at =
-        std::min(context_.records_awaited_at, context_.now.steady + slack_for_causes(group_));
+        std::min(context_.records_awaited_at, context_.now.steady + slack);
   }
   if (questions_.want_input() && may_judge(live_.bytes_blocked()) && group_.backlog.fetch())
     next = context_.now.steady;
