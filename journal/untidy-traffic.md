@@ -46,9 +46,9 @@ These are single runs, minutes apart, and those of 0.9.0 were profiled, which ad
 
 **Placement.** The last, small writers were poured into what room the large ones had left, so the smallest had five streams.
 
-**Long lateness.** A gateway woke for each lost record's gap, and every 250 µs while any cause was being asked for. The median ack of `wide-area` went from 4.2 ms to 7.3.
+**Long lateness.** A gateway woke for each lost record's gap, and every 250 µs while any cause was being asked for. The median ack of `wide-area` went from 4.2 ms to 7.3. A grace counts from the last batch, so such a gateway may have up to 16 ms less of it. At first the period followed the seal's lag whatever its cause, and `CatchingUp.AGatewayThatIsSlowerToRestartThanItsGraceLosesNoRecord` showed that a gateway that was behind lost that much too. Only a lateness counts now.
 
-**The ring gained far less than we hoped.** The cost of a waiting record was not the list but misses of the cache: the sensor's state, its line, its slot and its neighbours each take one. It does make a deep line cost what a shallow one does. The list stays for effects, second copies and other sessions, and the two merge by number, so nothing is ever converted but for a look-up.
+**The ring gained far less than we hoped.** The cost of a waiting record was not the list but misses of the cache: the sensor's state, its line, its slot and its neighbours each take one. It does make a deep line cost what a shallow one does. The list stays for effects, second copies and other sessions, and the two merge by number, so nothing is ever converted but for a look-up or another session. It made the gateway about 250 lines longer.
 
 **A repeat** that came more than the lateness and 12 ms after its first attempt was looked up at a node, for 0.5 ms of the cluster's CPU. The drafts that answer it now stay for up to 250 ms. That needed no fingerprint, and still compares every byte. A later repeat is still looked up.
 
