@@ -68,6 +68,21 @@ def test_whole_seconds_that_the_count_hides_are_found(trio: Cluster) -> None:
     assert (times(records)[-1], notes) == (time_of(16_709), "")
 
 
+@pytest.mark.parametrize("delay", [
+    lambda since: max(0, 1.3 - since) * 0.99 if since > 0 else 0,
+    lambda since: max(0, 2.7 - since) * 0.99 if since > 0 else 0,
+    lambda since: min(1, max(0, since) * 0.4),
+], ids=["a stall", "a long stall", "a queue that grows"])
+def test_samples_that_were_held_up_are_in_no_wrong_second(trio: Cluster, delay: Any) -> None:
+    numbers = range(3000, 20_000)
+    delays = [delay((number - 5000) / 4000) for number in numbers]
+    records, notes = load(trio, [(at + int(late * SECOND), frame)
+                                 for (at, frame), late in zip(stream(numbers), delays)])
+    assert times(records) == list(map(time_of, numbers)) and "bad_data" in notes
+    for record, late in zip(records, delays):
+        assert 0.35 < late < 0.65 or ("bad_data" in record["flags"]) == (late > 0.5)
+
+
 def test_a_clock_half_a_second_off_is_a_guess_that_splits_no_stream(trio: Cluster) -> None:
     packets = stream(range(3990, 4010), 499 * MS) + stream(range(4010, 4020), 501 * MS)
     records, notes = load(trio, packets)

@@ -21,6 +21,34 @@ constexpr std::uint32_t within_a_second = 10;  // As the quality of a clock.
 // A capture of two interfaces is not quite in order.
 constexpr Duration reordering_max = 20ms;
 
+// No second can have been lost in a shorter silence.
+constexpr Duration silence_min = 500ms;
+
+// Samples that came with no silence between them, each in the second nearest to its arrival. If a
+// count goes on and the second does not, those on one side were held up, or the capture's clock
+// stepped. They follow the promptest, and are bad. Gives how many there were.
+std::size_t mend_slipped_seconds(std::span<SensorTime> times, std::span<std::uint32_t> flags) {
+  std::vector<Duration> slips(times.size());
+  for (std::size_t row = 1; row < times.size(); ++row) {
+    const Duration step = times[row] - times[row - 1];
+    const Duration whole = std::chrono::round<std::chrono::seconds>(step);
+    // A clock that is not global may drift into another second, and a leap second repeats one.
+    const bool may_slip =
+        ((flags[row] | flags[row - 1]) & (flag::unlocked | flag::leap_second)) != 0;
+    const bool goes_on = std::chrono::abs(step - whole) <= reordering_max;
+    slips[row] = slips[row - 1] + (goes_on && !may_slip ? whole : 0s);
+  }
+  const Duration promptest = slips.empty() ? 0s : std::ranges::min(slips);
+  std::size_t mended = 0;
+  for (std::size_t row = 0; row < times.size(); ++row) {
+    if (slips[row] == promptest) continue;
+    times[row] -= slips[row] - promptest;
+    flags[row] |= flag::bad_data;
+    ++mended;
+  }
+  return mended;
+}
+
 class CapturedRows : public Sink {
  public:
   void on_described(const Stream& stream) override {
@@ -31,6 +59,8 @@ class CapturedRows : public Sink {
   std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) override {
     least_error = std::min(least_error, std::chrono::abs(arrival - stamp_for(time, 0)));
     Recording& recording = recordings.back();
+    if (arrival >= std::exchange(last_arrival_, arrival) + silence_min || recording.size() == 0)
+      starts_.push_back({recordings.size() - 1, recording.size()});
     recording.times.push_back(time);
     recording.flags.push_back(flags);
     return &*recording.values.insert(recording.values.end(), row_size_, 0);
@@ -42,12 +72,32 @@ class CapturedRows : public Sink {
       flags |= flags_of_clock(within_a_second);
   }
 
+  // For samples that state no second. Gives how many were moved.
+  std::size_t mend_seconds() {
+    std::size_t mended = 0;
+    for (auto start = starts_.begin(); start != starts_.end(); ++start) {
+      Recording& recording = recordings[start->recording];
+      const bool is_last = start + 1 == starts_.end() || start[1].recording != start->recording;
+      const std::size_t count = (is_last ? recording.size() : start[1].row) - start->row;
+      mended += mend_slipped_seconds(std::span(recording.times).subspan(start->row, count),
+                                     std::span(recording.flags).subspan(start->row, count));
+    }
+    return mended;
+  }
+
   std::vector<Recording> recordings;
   std::size_t mistimed = 0;
   Duration least_error = Duration::max();  // Between a record's time and its arrival.
 
  private:
+  struct Place {
+    std::size_t recording = 0;
+    std::size_t row = 0;
+  };
+
   std::size_t row_size_ = 0;
+  Instant last_arrival_ = beginning_of_time;
+  std::vector<Place> starts_;  // Of each recording, and after each silence.
 };
 
 // Gives how many there were.
@@ -138,7 +188,7 @@ class Collector {
          doubt + ": give --clock-error, with how far the capture's clock is ahead"});
   }
 
-  void note_times(const SampledStream& stream, const CapturedRows& rows) {
+  void note_times(const SampledStream& stream, CapturedRows& rows) {
     const std::string name = stream.name();
     if (rows.mistimed > 0) {
       const std::string doubt = fmt::format(
@@ -146,6 +196,14 @@ class Collector {
           rows.mistimed);
       contents.guesses.push_back(
           {doubt + ", and are flagged `unlocked`", doubt + ": cut that second out of the capture"});
+    }
+    if (const std::size_t mended = stream.believes_stated_lead() ? 0 : rows.mend_seconds()) {
+      const std::string doubt = fmt::format(
+          "{} samples of '{}' came over half a second later than the rest, or the capture's clock "
+          "stepped",
+          mended, name);
+      contents.guesses.push_back({doubt + ", so they go by their count and are flagged `bad_data`",
+                                  doubt + ": cut them out of the capture"});
     }
     if (stream.believes_stated_lead()) {
       const Duration off = std::chrono::abs(stream.stated_lead().value_or(0s));
