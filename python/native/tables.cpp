@@ -61,8 +61,12 @@ std::function<void()> signal_checks() {
 void read_range(const RecordTable& table, Reader& reader, std::int64_t from, std::int64_t to,
                 std::optional<std::int64_t> step, const ReadOptions& options, bool as_stored,
                 bool writable, std::optional<std::size_t> rows_wanted, const py::function& each) {
-  const tables::RangeRead read{reader, instant(from), instant(to), options,
-                               as_stored ? RangeOrder::stored : RangeOrder::time, !writable};
+  const tables::RangeRead read{reader,
+                               instant(from),
+                               instant(to),
+                               options,
+                               as_stored ? RangeOrder::stored : RangeOrder::time,
+                               !writable};
   const std::function<void()> check = signal_checks();
   Rows rows(table.specs().size());
   bool has_given = false;

@@ -11,9 +11,8 @@ Result<std::vector<BoundedRoot>> bounded_roots(Sources& sources, Instant after, 
   FileCache<Bounds>& cache = sources.caches->roots;
   // A read of only a few of the group's sensors is over sooner than bounds are made for all.
   constexpr std::size_t share_min = 4;
-  const bool makes_bounds =
-      !is_narrow(sensors) ||
-      share_min * sensors->size() >= sources.before.loaded->latest.rows().size();
+  const bool makes_bounds = !is_narrow(sensors) || share_min * sensors->size() >=
+                                                       sources.before.loaded->latest.rows().size();
   std::vector<BoundedRoot> roots;
   std::vector<std::size_t> missing;
   for (const FileRef& file : sources.tree.base().roots) {

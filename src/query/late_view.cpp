@@ -110,7 +110,7 @@ Result<Page> changes_page(Sources& sources, BatchReader& reader, const RangeQuer
   if (!reader.may_block()) return would_block();
   RangeQuery query = whole;
   query.to = TRY(LateLog(sources, sources.tree, reader)
-                 .end_of_first(entries_max, start_of(query), query.to, *query.revision));
+                     .end_of_first(entries_max, start_of(query), query.to, *query.revision));
   const Page saved =
       TRY(decoded(TRY(saved_page(sources, reader, query, interruptions_at_start(query)))));
   Page page{.next = saved.next};

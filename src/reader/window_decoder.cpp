@@ -187,8 +187,7 @@ Result<> WindowDecoder::decode_listed(const ScanWindow& window, bool with_keys,
     if (std::exchange(last_page, page) != page) {
       after = std::max(window.after, page->after);
       through = std::min(window.through, page->through);
-      needs_keys =
-          with_keys || !ends_an_instant(after) || !ends_an_instant(through);
+      needs_keys = with_keys || !ends_an_instant(after) || !ends_an_instant(through);
     }
     const ChannelRun& wanted = run_for(*page->plan, run->sensor);
     TRY(codec_.get_columns(*run, page->layouts, columns_,

@@ -132,9 +132,9 @@ std::vector<FileRef> Auditor::next_files(const Round& round,
   while (found.empty() && place_.rollups_from > beginning_of_time)
     add_leaf_before(tree, base.rollups.roots, place_.rollups_from, found);
   if (!found.empty()) return found;
-  const std::optional<storage::NextFile> late =
-      next_late_file(tree, storage::ScrubOrder::newest_first,
-                     {place_.late_logged, raw(place_.late_name)}, [](const FileRef&) { return true; });
+  const std::optional<storage::NextFile> late = next_late_file(
+      tree, storage::ScrubOrder::newest_first, {place_.late_logged, raw(place_.late_name)},
+      [](const FileRef&) { return true; });
   if (!late) return {};
   place_.late_logged = late->position.through;
   place_.late_name = late->file.name;

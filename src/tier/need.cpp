@@ -7,8 +7,8 @@ using namespace storage;
 Need Need::of(const Base& base, Instant named_through) {
   Need need{base.kept, std::max(base.horizon, named_through), {}, base.rollups.kept()};
   for (const LateRef& late : base.late.files) {
-    const bool is_covered = late.is_index() ? late.times().least > need.late_after
-                                            : need.covers_span_of(late.file);
+    const bool is_covered =
+        late.is_index() ? late.times().least > need.late_after : need.covers_span_of(late.file);
     if (!is_covered) need.add_late(late.file);
   }
   return need;

@@ -14,7 +14,8 @@ struct Need {
   Instant late_after = end_of_time;
   std::vector<FileName> late_files;
   std::vector<Hold> rollups;  // Their files that meet these.
-  // Files of the late log within these. They count as named, for an index that cannot list them all.
+  // Files of the late log within these. They count as named, for an index that cannot list them
+  // all.
   std::vector<Hold> late_spans;
 
   static Need everything() { return of({}); }

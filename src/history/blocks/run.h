@@ -85,8 +85,8 @@ struct RunColumns {
 struct RunParts {
   Instant through = Instant::max();
   std::span<const PickedChannel> picks;  // As in a ChannelRun.
-  bool keys = true;               // Otherwise no sessions or sequence numbers.
-  Instant from = Instant::min();  // A run that ends before this is given no rows.
+  bool keys = true;                      // Otherwise no sessions or sequence numbers.
+  Instant from = Instant::min();         // A run that ends before this is given no rows.
 };
 
 // Holds working memory, so reuse one.

@@ -312,7 +312,8 @@ std::vector<std::size_t> LateWriter::places_to_index(bool shown) const {
   std::vector<std::size_t> places;
   for (std::size_t place = 0; place < files.size(); ++place) {
     const LateRef& file = files[place];
-    if (file.shown == shown && file.logged.least > next_.horizon && file.sieve == 0 && !file.carried)
+    if (file.shown == shown && file.logged.least > next_.horizon && file.sieve == 0 &&
+        !file.carried)
       places.push_back(place);
   }
   places.resize(places.size() - std::min(places.size(), newest_files_unindexed));

@@ -325,7 +325,7 @@ void Copier::adopt(Base next) {
   retention_.heed(*copy_->offer);
   copy_->adopting = true;
   compactor_.adopt(std::move(next),
- std::ranges::any_of(copy_->plan->damaged, &FileRef::has_children));
+                   std::ranges::any_of(copy_->plan->damaged, &FileRef::has_children));
 }
 
 // Horizons stay apart once a retention has been lengthened. A repair can wait for the best peer.

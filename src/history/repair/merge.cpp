@@ -54,8 +54,8 @@ class Merger {
   void choose_format() {
     for (const Base* base : {&own_, &peers_}) {
       if (base->roots.empty()) continue;
-      const Result<TreeFile> newest = TreeFile::open({tree_.folder().disk, tree_.folder().path},
-                                                     base->roots.back());
+      const Result<TreeFile> newest =
+          TreeFile::open({tree_.folder().disk, tree_.folder().path}, base->roots.back());
       if (newest && newest->contents().version == raw(BlockFormat::second))
         inputs_.shape.format = BlockFormat::second;
     }
@@ -251,7 +251,8 @@ class Merger {
     });
     writer.expect_overlap();
     TRY(for_each_late_file(
-        tree_, plan_.late_sources, [this](const LateRef& each) { return plan_.needs_late(each.file); },
+        tree_, plan_.late_sources,
+        [this](const LateRef& each) { return plan_.needs_late(each.file); },
         [&](const LateRef& file) -> Result<> {
           TRY(check_room());
           return writer.add(file);

@@ -157,8 +157,8 @@ class Planner {
   // Adds a file's children in its place, wherever it is an index that `opens` and can be read.
   void add_opened(const LateRef& file, const auto& opens, std::vector<LateRef>& into) const {
     Tree tree = tree_;
-    const auto children = file.is_index() && opens(file) ? storage::children_of(tree, file)
-                                                         : std::vector<LateRef>();
+    const auto children =
+        file.is_index() && opens(file) ? storage::children_of(tree, file) : std::vector<LateRef>();
     if (!children || children->empty()) return into.push_back(as_a_root(file));
     for (const LateRef& child : *children) add_opened(child, opens, into);
   }
@@ -196,7 +196,8 @@ class Planner {
     // A read may have met the damage before the file came beneath its index.
     const auto may_have_damage = [this](const LateRef& index) {
       return std::ranges::any_of(goal_.damaged, [&](const FileRef& each) {
-        return each.is_late() && index.times().meets(each.rejected.least - 1ns, each.rejected.least);
+        return each.is_late() &&
+               index.times().meets(each.rejected.least - 1ns, each.rejected.least);
       });
     };
     for (const LateRef& file : own_late_files(may_have_damage)) {

@@ -44,7 +44,7 @@ struct MergePlan {
   std::vector<LateRef> late_sources;  // The other's files, which may have entries that it lacks.
   // Those that matter, beneath any indexes among them.
   Tree::Wanted needs_late = [](const FileRef&) { return true; };
-  std::optional<Instant> late_from;   // Set if entries that were logged up to here may be missing.
+  std::optional<Instant> late_from;  // Set if entries that were logged up to here may be missing.
 
   Rollups rollups;
 
