@@ -20,10 +20,12 @@ std::string print_extent(const Extent& extent, Notation notation) {
   for (const auto& [from, to] : extent.spans)
     spans.push_back(cell(from) + (notation == Notation::json ? "," : " ") + cell(to));
   if (notation == Notation::json) {
-    const std::string several =
-        spans.size() > 1 ? fmt::format(R"(,"spans":[[{}]])", fmt::join(spans, "],[")) : "";
+    const bool is_whole =
+        spans.empty() || (spans.size() == 1 && extent.spans[0].second == extent.last);
+    const std::string parts =
+        is_whole ? "" : fmt::format(R"(,"spans":[[{}]])", fmt::join(spans, "],["));
     return fmt::format(R"({{"first":{},"last":{},"stable":{},"from":{}{}}})", ends[0], ends[1],
-                       ends[2], ends[3], several) +
+                       ends[2], ends[3], parts) +
            "\n";
   }
   if (spans.empty()) spans = {ends[3] + " " + ends[1]};

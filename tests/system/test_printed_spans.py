@@ -80,3 +80,13 @@ def test_an_extent_has_the_records_of_a_former_hold(trio: Cluster) -> None:
     assert extent["first"] == first
     assert [row["stamp"] for span in extent["spans"] for row in rows(trio, "range", *span)] == [
         first, last]
+
+
+def test_an_extent_lists_a_lone_span_if_the_last_record_has_expired(trio: Cluster) -> None:
+    first = save(trio, "relay", 1)
+    trio("hold", "add", f"@{nanos(first) - 1}", first, "--why", "a trip")
+    gone = save(trio, "relay", 2)
+    trio("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: digests(trio, gone) == [EXPIRED] * 3)
+    (span,) = trio.json("extent", "--json", "--wait", "60s")["spans"]
+    assert [row["stamp"] for row in rows(trio, "range", *span)] == [first]

@@ -32,7 +32,7 @@ export function readableParts(from, to, { first, last, stable, spans: listed }) 
   if (window !== edge.window) edge = { window, endsAtLast: false, retreats: [], parts: null };
   const hasExpired = expiring.has(view.dataset);
   const trimmed = spans.map(([start, spanEnd], index) => {
-    const end = index + 1 < spans.length || edge.endsAtLast ? spanEnd : stable;
+    const end = index + 1 < spans.length || spanEnd < (last ?? spanEnd) || edge.endsAtLast ? spanEnd : stable;
     const t1 = least(to, end);
     if (index === 0 && !hasExpired) return { index, t0: from, t1 };
     // Each retreat leaves out half of the rest, up to what is about to expire.
