@@ -15,6 +15,7 @@ prints the results, and the first machine prints how busy all were. A run is one
     floor[,KEY=VALUE...]    The program that `--floor` names, with twin collectors.
     FILE[,OPTION...]        `bench`, on a new cluster. The options are:
         faults              Nodes and collectors are paused and killed, one each second.
+        kills               With `faults`: each is the kill of a node.
         tls                 With the certificates that `init` has made in `--certificates`.
         trace               Each machine leaves its messages in `--out`, for lag_stages.py.
         collectors=N        In place of one for ten groups.
@@ -263,7 +264,7 @@ class Sitting:
                 self.start(program, "bench-gateway", *cluster, *join, "--standby",
                            "--id", (self.index + 1) % len(self.of["gateway"]))
 
-    def strike(self, scenario: Path, ended: threading.Event) -> None:
+    def strike(self, scenario: Path, only_kills: bool, ended: threading.Event) -> None:
         """Every machine draws the same victims. Nodes are of one rack, so no group loses two."""
         draw = random.Random(self.number)
         nodes = draw.sample(self.of["node"][::3], len(self.of["node"][::3]))
@@ -271,13 +272,14 @@ class Sitting:
         warmup = tomllib.loads(scenario.read_text()).get("warmup", "3s")
         first = time.monotonic() + int(warmup.removesuffix("s")) + self.options.start_up
         for turn in range(self.options.seconds - 2):
-            victims, place = (collectors, turn // 3) if turn % 3 == 2 else (nodes, turn)
+            spares_nodes = turn % 3 == 2 and not only_kills
+            victims, place = (collectors, turn // 3) if spares_nodes else (nodes, turn)
             if victims[place % len(victims)] != self.options.me:
                 continue
             if ended.wait(first + turn - time.monotonic()):
                 return
             process = self.processes[-1]
-            kills = turn % 2 == 1
+            kills = only_kills or turn % 2 == 1
             process.send_signal(signal.SIGKILL if kills else signal.SIGSTOP)
             print(f"run {self.number}: {'killed' if kills else 'paused'} at {time.time():.3f}")
             time.sleep(0.5)
@@ -354,7 +356,8 @@ class Sitting:
         ended = threading.Event()
         watches = self.role == "idle" and self.index < int(named.get("watchers", 0))
         helper = (threading.Thread(target=self.watch, args=(ended,)) if watches
-                  else threading.Thread(target=self.strike, args=(Path(what), ended)))
+                  else threading.Thread(target=self.strike,
+                                        args=(Path(what), "kills" in settings, ended)))
         try:
             clock_of = self.reader if traced else ""
             ahead = self.meeting.hold(clock_of=clock_of)[0]

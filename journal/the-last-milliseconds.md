@@ -118,3 +118,6 @@ The first sitting had 7a733b94, one run of 8 s each, and hosts that kept up to 1
 The messages are only batches, rows, reads and replies. A quarter are rows between peers, which follow 13 evictions a second in each group.
 The tail is the syncs of a few hosts, often at the same moment on two replicas of a group. We suspected our own writes, so a small program on all 30 nodes synced 52 kB every 4 ms, both through the cache and with `O_DIRECT`.
 The two took the same time, from 0.4 ms on the best host to 4 on the worst. Writing and syncing 6 MB beside it each second, at once or in paced pieces, changed neither. So neither direct writes nor paced blocks were built.
+
+**The next questions,** for 2c2e6b24, whose gateways and rewriting are cheaper. On 30 machines, what are the median and the p99 beside the floor's, over three rounds in turn?
+And on 300, where each picture waits for the slowest of 100 groups, does the realistic fleet now run with nothing refused, also with a replica killed each second? It used to refuse up to 98% of its reads.
