@@ -2,7 +2,7 @@
 
 **The problem.** `control-room` has thirteen readers at unrelated instants, and `wide-area` has paths that reorder by up to 12 ms, lose and repeat. Each cost about 3,000 ns a record, three times the realistic fleet. The aim was half of 0.8.0's CPU, and for `control-room` a p99 within 4 ms of its lateness.
 
-All figures are from an Intel virtual machine. "Whole" is the full scenario on 32 cores with compilers paused, one run of 3 s. "Scaled" is three groups on four cores, with chains, subsets and the read-back scaled too, while other cores were compiling. Runs of one build differ by up to a tenth.
+Unless they say otherwise, figures are from an Intel virtual machine. "Whole" is the full scenario on 32 cores with compilers paused, one run of 3 s. "Scaled" is three groups on four cores, with chains, subsets and the read-back scaled too, while other cores were compiling. Runs of one build differ by up to a tenth.
 
 ## Where it went
 
@@ -40,7 +40,9 @@ Together, whole. The last column has the cheaper rewriting of the same release t
 | `control-room` | 2,965; 5.9, 7.0 | 2,722; 5.1, 6.9 | 2,027; 5.0, 6.7 | 1,650; 4.8, 6.52 |
 | `wide-area` | 3,125; 41.9, 70 | 3,242; 41.7, 68 | 2,366; 42.2, 66 | 1,793; 41.7, 71 |
 
-These are single runs, minutes apart, and those of 0.9.0 were profiled, which adds a little. So the two cost 0.56 and 0.57 of 0.8.0's CPU, and the p99 is 4.02 ms past the lateness. **Each aim is missed, narrowly.**
+These are single runs, minutes apart, and those of 0.9.0 were profiled, which adds a little. So the two cost 0.56 and 0.57 of 0.8.0's CPU, and the p99 is 4.02 ms past the lateness. **Each aim is missed.**
+
+On a noisy AMD host the same release gave 2,123 to 2,525 ns for `control-room`, with a p99 of 6.8 to 7.3 ms, and 2,000 to 2,390 ns for `wide-area`. Against earlier runs of 0.8.0 there, not side by side, that is about 0.6 to 0.7 of its CPU.
 
 **The front.** Each replica of a crowded group used to wake for a batch, for two peers' rows and for requests. Now one does, and the other two wake only for the batch. An earlier count had put this at 8%, since it counted messages and not wake-ups. It has two prices. A request for an instant that is already stable may lie unread for 3.5 ms. And the worst answer when a replica pauses or is cut off went from 10 ms to 12.6, in one run of each.
 
