@@ -4,6 +4,7 @@
 
 #include "admin/admin.h"
 #include "command.h"
+#include "directory/scope.h"
 #include "runtime/cluster/local_cluster.h"
 #include "runtime/descriptor.h"
 #include "runtime/files/turns.h"
@@ -61,6 +62,7 @@ Result<> up(const LocalOptions& options) {
   std::erase_if(started, is_collector);
   const std::unique_ptr<Admin> admin = TRY(Admin::connect(cluster, {.role = Role::admin}));
   admin->set_patience(bootstrap_patience);
+  admin->hold_only(std::make_shared<directory::Wishes>(CatalogUse::minimal));
   TRY(admin->bootstrap(groups));
   const CatalogPtr catalog = admin->cached();
   if (const Dataset* live = catalog->find("live");
