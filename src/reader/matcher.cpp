@@ -45,6 +45,17 @@ Result<std::vector<SensorId>> unpictured(std::vector<SensorId> sensors, const Pa
   return sensors;
 }
 
+std::vector<SensorId> lost_sensors_of(const Dataset& dataset) {
+  std::set<std::pair<std::uint64_t, std::uint64_t>> ranges;
+  for (const LostLabels& lost : dataset.lost_labels)
+    ranges.emplace(lost.sensors_from, lost.sensors_to);
+  std::vector<SensorId> sensors;
+  for (std::uint64_t id = 0; const auto& [from, to] : ranges) {
+    for (id = std::max(id, from); id < to; ++id) sensors.push_back(static_cast<SensorId>(id));
+  }
+  return sensors;
+}
+
 bool lacks_a_name(const Dataset& dataset, const Wanted& wanted) {
   const auto lacks = [&](const std::string& name) { return dataset.find(name) == nullptr; };
   return std::ranges::any_of(wanted.referred, lacks) ||
@@ -80,13 +91,21 @@ struct Matcher::Match {
   }
 
   // A trigger would rather go by the labels that are left than miss a fault.
+  bool needs_lost_labels() const {
+    return !dataset->lost_labels.empty() && wanted.kin != Kin::all &&
+           (!wanted.ids || !wanted.referred.empty());
+  }
+
   Result<> check_labels_kept() const {
-    if (dataset->lost_labels.empty() || wanted.kin == Kin::all ||
-        (wanted.ids && wanted.referred.empty()))
-      return {};
+    if (!needs_lost_labels()) return {};
     const LabelsUse use{names_of(at, wanted), revision};
     for (const auto& [group, version] : needs.labels) TRY(use.check_group(*dataset, group));
-    if (asked) return use.check_sensors(*dataset, *asked);
+    return asked ? use.check_sensors(*dataset, *asked) : Result<>();
+  }
+
+  Result<> check_newest() const {
+    if (!needs_lost_labels() || asked) return {};
+    const LabelsUse use{names_of(at, wanted), revision};
     for (const auto& [group, sensor] : needs.newest) TRY(use.check_newest(*dataset, group, sensor));
     return {};
   }
@@ -153,6 +172,21 @@ void Matcher::catch_up(const MatchPtr& match) {
 
 void Matcher::finish(const MatchPtr& match) {
   if (Result<> kept = match->check_labels_kept(); !kept) return match->done(fail(kept.error()));
+  // A group's newest sensor may have no record until long after the instant. So it only shows that
+  // the lost ones must be asked for.
+  if (const Result<> kept = match->check_newest(); !kept) {
+    const std::vector<SensorId> lost = lost_sensors_of(*match->dataset);
+    ReadTerms terms = match->terms;
+    terms.classes.by_groups = terms.classes.with_departed = true;
+    const PictureQuery query{.at = match->at, .sensors = lost, .revision = match->revision};
+    return gatherer_.gather(query, terms, [=, this](const Result<Parts>& parts) {
+      const auto unheard = parts ? unpictured(lost, *parts) : fail(parts.error());
+      if (!unheard && !is_gone(unheard)) return match->done(fail(unheard.error()));
+      if (!unheard || *unheard != lost) return match->done(fail(kept.error()));
+      match->needs.newest.clear();
+      finish(match);
+    });
+  }
   const Wanted& wanted = match->wanted;
   if (wanted.current_names || std::ranges::none_of(wanted.filter.globs, is_pattern))
     return judge_newcomers(match);
