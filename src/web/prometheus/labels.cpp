@@ -1,22 +1,18 @@
 #include "web/prometheus/labels.h"
 
-#include <absl/strings/ascii.h>
 #include <re2/re2.h>
+
+#include "text/prometheus_names.h"
 
 namespace freezeframe::web::prometheus {
 namespace {
 
 constexpr std::string_view metric_label = "__name__";
-constexpr std::string_view sensor_label = "sensor";
 
 // Every channel of 2,000 PMUs. Their labels take about 50 MB.
 constexpr std::size_t series_max = 100'000;
 
 constexpr std::int64_t pattern_bytes_max = 2 << 20;
-
-bool is_word_byte(char byte) { return absl::ascii_isalnum(byte) || byte == '_'; }
-
-bool may_begin_a_name(char byte) { return absl::ascii_isalpha(byte) || byte == '_'; }
 
 // Prometheus's patterns are RE2's, and must match the whole value.
 class LabelTest {
@@ -78,36 +74,6 @@ std::vector<Metric> metrics_that_pass(const Schema& schema, const std::vector<La
 }
 
 }  // namespace
-
-std::string metric_name_of(std::string_view channel) {
-  std::string name;
-  for (std::size_t at = 0; at < channel.size(); ++at) {
-    const char byte = channel[at];
-    if (at == 0 ? may_begin_a_name(byte) : is_word_byte(byte)) {
-      name += byte;
-    } else if (byte == '.' && at + 1 < channel.size() && may_begin_a_name(channel[at + 1])) {
-      name += ':';
-    } else {
-      name += fmt::format(":{:03}", static_cast<unsigned char>(byte));
-    }
-  }
-  return name;
-}
-
-std::string label_name_of(std::string_view tag_key) {
-  if (!tag_key.empty() && absl::ascii_isalpha(tag_key[0]) && tag_key != sensor_label &&
-      std::ranges::all_of(tag_key, is_word_byte))
-    return std::string(tag_key);
-  std::string name = "_tag_";
-  for (const char byte : tag_key) {
-    if (absl::ascii_isalnum(byte)) {
-      name += byte;
-    } else {
-      name += fmt::format("_{:02x}", static_cast<unsigned char>(byte));
-    }
-  }
-  return name;
-}
 
 Result<std::vector<MatchedChannel>> match_channels(const CatalogView& view,
                                                    const std::vector<Matcher>& matchers) {

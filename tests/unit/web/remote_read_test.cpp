@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "web/prometheus/labels.h"
+#include "text/prometheus_names.h"
 #include "web/prometheus/plan.h"
 
 namespace freezeframe::web::prometheus {
