@@ -8,6 +8,7 @@
 #include "directory/health.h"
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
+#include "frontend/triggers/alarm_rule.h"
 #include "frontend/triggers/watcher.h"
 #include "operator.h"
 #include "text/firing_printer.h"
@@ -27,6 +28,9 @@ struct Options {
   std::string condition;
   std::string before;
   std::string after;
+  std::string lasting;
+  std::string clear;
+  std::vector<std::string> notify;
   ReadArguments read{.wait = "10s"};
 };
 
@@ -66,20 +70,27 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
                  : cause == MissedSpan::Cause::restored ? "lost in a restore"
                                                         : "lost in a forced recovery"}});
   }
-  return {{"name", trigger.name},
-          {"where", trigger.condition},
-          {"before", format_duration(trigger.before)},
-          {"after", format_duration(trigger.after)},
-          {"sensors", trigger.filter.globs},
-          {"tags", tags},
-          {"derive", trigger.derive},
-          {"classes", trigger.classes},
-          {"with_late", trigger.with_late},
-          {"full", directory::is_full(trigger, dataset)},
-          {"holds", holds},
-          {"firings", firings},
-          {"checked_through", format_instant(trigger.noted_through)},
-          {"missed", missed}};
+  Json listed{{"name", trigger.name},
+              {"where", trigger.condition},
+              {"before", format_duration(trigger.before)},
+              {"after", format_duration(trigger.after)},
+              {"sensors", trigger.filter.globs},
+              {"tags", tags},
+              {"derive", trigger.derive},
+              {"classes", trigger.classes},
+              {"with_late", trigger.with_late},
+              {"full", directory::is_full(trigger, dataset)},
+              {"holds", holds},
+              {"firings", firings},
+              {"checked_through", format_instant(trigger.noted_through)},
+              {"missed", missed}};
+  if (const auto rule = triggers::AlarmRule::in(trigger.condition)) {
+    listed["where"] = rule->where;
+    listed["for"] = format_duration(rule->lasting);
+    listed["clear"] = rule->clear;
+    listed["notify"] = rule->notify;
+  }
+  return listed;
 }
 
 // A list is shown by its length.
@@ -100,8 +111,20 @@ std::string table_of(const Json& rows, std::vector<std::string> headings,
 }
 
 std::string table_of(const Json& triggers) {
-  return table_of(triggers, {"TRIGGER", "WHERE", "BEFORE", "AFTER", "FIRINGS", "HOLDS", "FULL"},
-                  {"name", "where", "before", "after", "firings", "holds", "full"});
+  const std::string all =
+      table_of(triggers, {"TRIGGER", "WHERE", "BEFORE", "AFTER", "FIRINGS", "HOLDS", "FULL"},
+               {"name", "where", "before", "after", "firings", "holds", "full"});
+  Json alarms = Json::array();
+  for (Json each : triggers) {
+    if (!each.contains("notify")) continue;
+    each["notify"] =
+        fmt::format("{}", fmt::join(each["notify"].get<std::vector<std::string>>(), " "));
+    alarms.push_back(std::move(each));
+  }
+  return alarms.empty() ? all
+                        : all + "\n" +
+                              table_of(alarms, {"ALARM", "FOR", "CLEAR", "NOTIFY"},
+                                       {"name", "for", "clear", "notify"});
 }
 
 struct WatchedClasses {
@@ -150,7 +173,9 @@ Instant start_of(const Trigger& trigger, const Dataset& dataset, Instant stable,
   return stable;
 }
 
-Result<> try_out(const Trigger& trigger, Reader& reader, Instant at, Duration wait) {
+// `if_none_fits` says what follows from a condition that fits no sensor yet.
+Result<> try_out(const Trigger& trigger, Reader& reader, Instant at, Duration wait,
+                 std::string_view if_none_fits) {
   const auto walk = triggers::walk_for(trigger, reader, at, wait);
   const Result<> read = walk->read_to(at, [](auto) { return Result<>(); });
   if (!reads::is_gone(read)) TRY(read);
@@ -163,19 +188,40 @@ Result<> try_out(const Trigger& trigger, Reader& reader, Instant at, Duration wa
   if (!misfit) return {};
   if (!walk->watches_any() && misfit->code != ErrorCode::not_found) return fail(*misfit);
   fmt::print(stderr, "{}: {}\n",
-             walk->watches_any() ? "It does not fit every sensor"
-                                 : "It cannot fire until a sensor fits it",
-             misfit->message);
+             walk->watches_any() ? "It does not fit every sensor" : if_none_fits, misfit->message);
   return {};
+}
+
+// Empty for a plain trigger.
+Result<std::optional<triggers::AlarmRule>> alarm_rule_of(const Options& options) {
+  const bool holds = options.notify.empty() || !options.before.empty() || !options.after.empty();
+  if (holds && (options.before.empty() || options.after.empty())) {
+    return fail(ErrorCode::usage,
+                "--before and --after are both required, unless --notify is given with neither");
+  }
+  if (options.lasting.empty() && options.clear.empty() && options.notify.empty())
+    return std::optional<triggers::AlarmRule>();
+  if (options.read.with_late) {
+    return fail(ErrorCode::usage,
+                "an alarm goes by final records: add a plain trigger beside it for --with-late");
+  }
+  triggers::AlarmRule rule{options.condition, {}, options.clear, options.notify, holds};
+  if (!options.lasting.empty())
+    rule.lasting = TRY(parse_limit("--for", options.lasting)).value_or(0s);
+  TRY(rule.check());
+  return std::optional(rule);
 }
 
 Result<> add(const Options& options) {
   const ReadOptions read = TRY(options.read.parse());
+  const std::optional<triggers::AlarmRule> rule = TRY(alarm_rule_of(options));
   Trigger trigger{options.name, options.condition, read.derive, read.filter};
   trigger.classes = read.classes;
   trigger.with_late = read.with_late;
-  trigger.before = TRY(parse_limit("--before", options.before)).value_or(0s);
-  trigger.after = TRY(parse_limit("--after", options.after)).value_or(0s);
+  if (!rule || rule->holds) {
+    trigger.before = TRY(parse_limit("--before", options.before)).value_or(0s);
+    trigger.after = TRY(parse_limit("--after", options.after)).value_or(0s);
+  }
   const std::unique_ptr<Admin> admin = TRY(options.common.connect(Role::admin));
   const std::unique_ptr<Reader> reader =
       TRY(Reader::connect(options.common.cluster, options.dataset));
@@ -188,15 +234,23 @@ Result<> add(const Options& options) {
     stable = TRY(reader->stable({.wait = read.wait, .classes = up}));
     Trigger of_those_up = trigger;
     of_those_up.classes = up;
-    const Result<> tried = try_out(of_those_up, *reader, stable, read.wait);
+    Result<> tried =
+        try_out(of_those_up, *reader, stable, read.wait, "It cannot fire until a sensor fits it");
+    if (tried && !options.clear.empty()) {
+      of_those_up.condition = options.clear;
+      tried = try_out(of_those_up, *reader, stable, read.wait,
+                      "--clear has no effect until a sensor fits it");
+    }
     // The condition may name a sensor of a class that is down.
     if (!tried && (down.empty() || !is_stall(tried.error()))) return fail(tried.error());
   }
   const ClusterStatus status = admin->status();
   if (const auto own = status.find(directory_group);
-      trigger.with_late &&
+      (trigger.with_late || rule) &&
       (own == status.end() || level_reached(own->second) < FeatureLevel::release_0_10))
-    return fail(ErrorCode::unsafe, "--with-late needs release 0.10 on every node of the directory");
+    return fail(ErrorCode::unsafe, "{} needs release 0.10 on every node of the directory",
+                rule ? "an alarm" : "--with-late");
+  if (rule) trigger.condition = rule->as_condition();
   trigger.noted_through = start_of(trigger, dataset, stable, status, down);
   TRY(admin->add_trigger({options.dataset, trigger}, up));
   if (!down.empty()) {
@@ -254,15 +308,22 @@ Action define(CLI::App& app) {
       ->type_name("EXPR")
       ->required();
   adding.add_option("--before", options->before, "How much to hold before each firing")
-      ->type_name("DURATION")
-      ->required();
-  adding.add_option("--after", options->after, "And after it")->type_name("DURATION")->required();
+      ->type_name("DURATION");
+  adding.add_option("--after", options->after, "And after it. With --notify, both may be left out")
+      ->type_name("DURATION");
+  adding.add_option("--for", options->lasting, "Fire only once the condition has lasted so long")
+      ->type_name("DURATION");
+  adding
+      .add_option("--clear", options->clear, "What must hold before it clears and can fire again")
+      ->type_name("EXPR");
   const auto add_list = [&](const char* flag, std::vector<std::string>& values, const char* type,
                             const std::string& help) {
     adding.add_option(flag, values, help + "; may be repeated")
         ->type_name(type)
         ->allow_extra_args(false);
   };
+  add_list("--notify", options->notify, "URL",
+           "Post each raising and clearing to this Alertmanager");
   add_list("--sensors", options->read.globs, "GLOB", "Watch only sensors whose name matches");
   add_list("--tag", options->read.tags, "KEY=VALUE", "Watch only sensors that have this tag");
   add_list("--class", options->read.classes, "CLASS",
@@ -283,7 +344,7 @@ Action define(CLI::App& app) {
 }
 
 const Command command(
-    Section::operate, "trigger", "Keep each fault past retention, by a rule",
+    Section::operate, "trigger", "Keep each fault past retention, or raise an alarm, by a rule",
     "freezeframe trigger add overcurrent --where 'rms(Ia) > 2000' --before 1s --after 2s", define);
 
 }  // namespace

@@ -127,6 +127,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Deriving channels](deriving-channels.md) | How do reads compute RMS values and phasors? | With one small language that all of them share. |
 | [Watching triggers](watching-triggers.md) | Who checks a trigger's rule? | The cluster itself, with no admin's credential. |
 | [Holding the retention for triggers](holding-the-retention-for-triggers.md) | What keeps a span until its trigger has checked it? | Its progress, in the directory and in each group's settings. |
+| [Alarms](alarms.md) | Who tells the control room? | Each of the three watchers posts to Alertmanager, before it logs its progress. |
 | [Tables that scale](tables-that-scale.md) | Why did a small range take gigabytes in pandas? | Each channel's name was a column. Long tables and aliases are linear. |
 | [SQL in DuckDB](sql-in-duckdb.md) | How does SQL reach the store? | By an extension on DuckDB's stable interface. |
 | [Dashboards through Prometheus](dashboards-through-prometheus.md) | How does Grafana reach the store? | By Prometheus's remote read, thinned only for a plain selector. |

@@ -142,6 +142,7 @@ Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
   }
   if (position_ > beginning_of_time) TRY(finder.start(position_, past, &finder_));
   if (manner_ == Manner::watching) finder.count_first_values();
+  if (gives_every_first_value_) finder.give_every_first_value();
   has_fitted_ = has_fitted_ || (fits && manner_ != Manner::one_span);
   choice_ = fits || is_lenient ? choice.value_or(nullptr) : nullptr;
   derivation_ = std::move(derivation);

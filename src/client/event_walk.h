@@ -41,6 +41,10 @@ class EventWalk {
   // `holds_in_all_classes` are sure.
   void keep_to_own_groups() { options_.own_groups_only = true; }
 
+  // As those of an EventFinder. Call the first before any read, and the second after a whole one.
+  void give_every_first_value() { gives_every_first_value_ = true; }
+  void for_each_state(const EventFinder::EachState& each) const { finder_.for_each_state(each); }
+
   // Whether a read of all classes is sure to have this event, which is being given. One of a sensor
   // that has changed class may follow a value in another.
   Result<bool> holds_in_all_classes(const Event& event);
@@ -88,6 +92,7 @@ class EventWalk {
   EventFinder finder_;  // It stands at the position.
   std::optional<Error> misfit_;
   bool has_fitted_ = false;
+  bool gives_every_first_value_ = false;
   std::size_t given_ = 0;  // Events past the position, by calls that then failed.
 };
 

@@ -221,6 +221,16 @@ void EventFinder::count_first_values() {
   for (auto& [id, track] : tracks_) track.began_earlier = false;
 }
 
+void EventFinder::for_each_state(const EachState& each) const {
+  for (const SensorId id : sensors_) {
+    const Track& track = tracks_.at(id);
+    for (std::size_t index = 0; index < track.watch->thresholds.size(); ++index) {
+      const auto [channel, condition] = subject_of(id, index);
+      each(*dataset_->find(id), channel, condition, track.states.state(index));
+    }
+  }
+}
+
 bool EventFinder::is_telling(const Records& records, std::size_t row) const {
   const auto track = tracks_.find(records.sensor[row]);
   if (track == tracks_.end()) return false;
@@ -368,7 +378,7 @@ Result<> EventFinder::take_row(const Records& records, std::size_t row) {
     if (!before && track.began_earlier && !threshold.is_derived) in_doubt = &channel;
     // A boolean's first value is no change, unless its sensor reports only when something happens.
     const bool first_counts = begins && (!conditions_.empty() || sensor.timing.rate == 0);
-    if (!before && !first_counts) return;
+    if (!before && !first_counts && !gives_every_first_value_) return;
     const std::string_view condition = subject_of(sensor.id, index).second;
     events_.push_back({&sensor, &channel, condition, begins, records.stamp[row], records.time[row],
                        records.flags[row], value,

@@ -73,6 +73,14 @@ class EventFinder {
   // Call it after `start`. A value whose predecessor has expired then counts as the very first.
   void count_first_values();
 
+  // From now on a first value is an event even if it does not meet the condition.
+  void give_every_first_value() { gives_every_first_value_ = true; }
+
+  // How each condition stands in each channel that is watched. It is empty if it is not known.
+  using EachState = std::function<void(const Sensor&, std::string_view channel,
+                                       std::string_view condition, std::optional<bool> is_met)>;
+  void for_each_state(const EachState& each) const;
+
   // Takes the next records of the span, and gives their events some at a time. Fails as `expired`
   // at a good value whose predecessor has expired, since only that could tell whether it is an
   // event.
@@ -111,6 +119,7 @@ class EventFinder {
 
   DatasetPtr dataset_;
   bool counts_ = false;
+  bool gives_every_first_value_ = false;
   std::vector<Condition> conditions_;
   std::map<const Schema*, Watch> watches_;
   std::vector<SensorId> sensors_;

@@ -41,6 +41,14 @@ constexpr Duration outlasted_after = 1s;
 // Once that sensor is tagged, `status` says for so long that its earlier faults did not fire.
 constexpr Duration late_tag_shown_for = 1h;
 
+// An alarm may wait so long for its condition to last.
+constexpr Duration lasting_max = std::chrono::days(30);
+
+// Alertmanager forgets its alerts when it restarts, so those that are raised are posted again. One
+// that no node has posted for the lease ends by itself.
+constexpr Duration repeat_alerts_every = 10s;
+constexpr Duration alert_lease = 15min;
+
 // A node's stop may wait this long.
 constexpr Duration patience = 1s;
 

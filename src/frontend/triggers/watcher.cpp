@@ -6,6 +6,7 @@
 #include "client/event_walk.h"
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
+#include "frontend/triggers/alarm.h"
 #include "frontend/triggers/backlogs.h"
 #include "frontend/triggers/timing.h"
 #include "frontend/triggers/unfollowed.h"
@@ -15,15 +16,28 @@
 #include "text/time_text.h"
 
 namespace freezeframe::triggers {
+namespace {
+
+std::unique_ptr<Alarm> alarm_of(const Trigger& trigger, const std::string& dataset,
+                                const std::filesystem::path& file) {
+  const std::optional<AlarmRule> rule = AlarmRule::in(trigger.condition);
+  return rule ? std::make_unique<Alarm>(*rule, trigger.name, dataset, file) : nullptr;
+}
+
+}  // namespace
 
 std::unique_ptr<reads::EventWalk> walk_for(const Trigger& trigger, Reader& reader, Instant from,
                                            Duration wait) {
-  return std::make_unique<reads::EventWalk>(reader, from, std::vector{trigger.condition},
-                                            ReadOptions{.filter = trigger.filter,
-                                                        .wait = wait,
-                                                        .derive = trigger.derive,
-                                                        .classes = trigger.classes},
-                                            reads::EventWalk::Manner::watching);
+  const std::optional<AlarmRule> rule = AlarmRule::in(trigger.condition);
+  auto walk = std::make_unique<reads::EventWalk>(
+      reader, from, rule ? rule->conditions() : std::vector{trigger.condition},
+      ReadOptions{.filter = trigger.filter,
+                  .wait = wait,
+                  .derive = trigger.derive,
+                  .classes = trigger.classes},
+      reads::EventWalk::Manner::watching);
+  if (rule) walk->give_every_first_value();
+  return walk;
 }
 
 Result<> Connection::open() {
@@ -53,14 +67,16 @@ Watcher::Watcher(std::shared_ptr<Connection> connection, Trigger trigger,
       options_{.filter = trigger_.filter, .wait = timing::patience, .classes = trigger_.classes},
       file_(std::move(file)),
       scouts_(*connection_),
+      alarm_(alarm_of(trigger_, connection_->dataset, file_)),
       moved_at_(steady_now()),
       level_at_(moved_at_),
       thread_(std::bind_front(&Watcher::run, this)) {}
 
 Watcher::~Watcher() = default;
 
-void Watcher::end() {
+void Watcher::end(bool is_dropped) {
   thread_ = {};
+  if (is_dropped && alarm_ && walk_) alarm_->clear_all(walk_->position());
   std::error_code ignored;
   std::filesystem::remove(file_, ignored);
 }
@@ -71,7 +87,8 @@ void Watcher::run(const std::stop_token& stop) {
     const Result<> turn = take_turn();
     if (turn && !is_behind_) look_for_unfollowed();
     set_trouble(trouble_after(turn));
-    if (walk_ && logged_ != nullptr) {
+    // Only a walk through all that came before can tell whether an alarm is raised.
+    if (walk_ && logged_ != nullptr && !alarm_) {
       if (!is_behind_ && walk_->awaits_new_kin())
         scouts_.check_named(*logged_, walk_->position(), stop);
       scouts_.take_turn(*dataset_, *logged_, walk_->position(), stop);
@@ -84,21 +101,27 @@ void Watcher::run(const std::stop_token& stop) {
 Result<> Watcher::take_turn() {
   TRY(connection_->open());
   TRY(fetch());
-  if (!walk_) start_at(std::max(logged_->noted_through, saved_position()));
-  // The other nodes have gone on meanwhile.
-  if (logged_->noted_through > walk_->position() + timing::stretch_min)
-    start_at(logged_->noted_through);
+  const Instant noted = logged_->noted_through;
+  if (!walk_) start_at(alarm_ ? alarm_->resume(noted) : std::max(noted, saved_position()));
+  // The other nodes have gone on meanwhile. An alarm needs to know what they have found.
+  if (!alarm_ && noted > walk_->position() + timing::stretch_min) start_at(noted);
   const Result<Instant> stable = walk_->stable();
   // A span that was passed is logged before any later firing, which would close the log to it.
-  Result<> checked = !stable       ? fail(stable.error())
-                     : has_passed_ ? Result<>()
-                                   : check_more(*stable);
+  Result<> checked = !stable                            ? fail(stable.error())
+                     : has_passed_ || waits_to_notify() ? Result<>()
+                                                        : check_more(*stable);
+  if (alarm_) alarm_->post(walk_->position(), noted);
+  if (waits_to_notify()) return checked;
   if (!bursts_.empty() && steady_now() >= tell_at_) {
     TRY(tell_firings(stable.value_or(walk_->position())));
     TRY(fetch());
   }
   if (bursts_.empty()) TRY(tell_progress());
   return checked;
+}
+
+bool Watcher::waits_to_notify() const {
+  return alarm_ && alarm_->is_held_up(walk_->position(), logged_->noted_through);
 }
 
 // The file also has the last firing that was told. If the directory has lost that, it is found
@@ -130,6 +153,7 @@ void Watcher::start_at(Instant position) {
                ? firings.back().stamp
                : position;
   }
+  if (alarm_ && walk_) alarm_->skip_span();
   walk_ = walk_for(trigger_, *connection_->reader, position, timing::patience);
 }
 
@@ -149,15 +173,21 @@ Result<> Watcher::check_more(Instant stable) {
     stretch_ = {};
     return meet(late.error(), stable);
   }
-  const Result<> read = walk_->read_to(to, [this](std::span<const Event> events) -> Result<> {
-    for (const Event& event : events) add_firing(event, *logged_, bursts_);
-    return {};
-  });
+  const Result<> read = read_to(to);
   stretch_ = read && steady_now() < began + timing::check_every ? 2 * (to - from) : Duration();
   if (!read) return meet(read.error(), stable);
   is_behind_ = to < stable;
   lead_ = 0s;
   return {};
+}
+
+Result<> Watcher::read_to(Instant to) {
+  const auto fire = [this](const Event& event) { add_firing(event, *logged_, bursts_); };
+  if (alarm_) return alarm_->read_to(*walk_, to, *dataset_, fire);
+  return walk_->read_to(to, [&](std::span<const Event> events) -> Result<> {
+    for (const Event& event : events) fire(event);
+    return {};
+  });
 }
 
 // Before the walk goes on, so that one position is the progress of both.
@@ -256,6 +286,8 @@ Result<> Watcher::tell_progress() {
   if (walk_->looks_back() > std::max(logged_->looks_back, logged_->before) ||
       late_told_ > logged_->noted_through)
     urgency = std::max(urgency, soon);
+  // Nor must a node that comes back post old notices.
+  if (alarm_ && alarm_->last_notice() > logged_->noted_through) urgency = std::max(urgency, soon);
   if (has_passed_) urgency = now;
   const Duration looks_back = walk_->watches_any() ? walk_->looks_back() : logged_->looks_back;
   TRY(connection_->note(*dataset_, *logged_, {trigger_.id, walk_->position(), looks_back, missed_},
@@ -268,7 +300,9 @@ Result<> Watcher::tell_progress() {
                {"span", fmt::format("{} to {}", format_instant(from), format_instant(to))}});
   }
   has_passed_ = false;
-  if (steady_now() >= save_at_) {
+  if (alarm_) {
+    alarm_->save(walk_->position());
+  } else if (steady_now() >= save_at_) {
     save_at_ = steady_now() + timing::save_every;
     // Without the file, a restart only checks more again.
     const Instant told =
@@ -282,7 +316,9 @@ Result<> Watcher::tell_progress() {
 // The last finding stands while the cluster cannot tell.
 void Watcher::look_for_unfollowed() {
   if (steady_now() < look_for_unfollowed_at_) return;
-  unfollowed_ = describe_unfollowed(trigger_, *dataset_, *connection_->reader,
+  Trigger plain = trigger_;
+  if (alarm_) plain.condition = alarm_->rule().where;
+  unfollowed_ = describe_unfollowed(plain, *dataset_, *connection_->reader,
                                     {trigger_.noted_through, walk_->position()})
                     .value_or(unfollowed_);
   look_for_unfollowed_at_ = steady_now() + timing::look_for_unfollowed_every;
@@ -292,6 +328,7 @@ std::string Watcher::trouble_after(const Result<>& turn) {
   if (turn && std::exchange(moved_to_, walk_->position()) < walk_->position())
     moved_at_ = steady_now();
   if (!turn && !is_stall(turn.error())) return turn.error().message;
+  if (alarm_ && !alarm_->trouble().empty()) return alarm_->trouble();
   if (steady_now() > moved_at_ + timing::stall_shown_after)
     return "it is held up, and so is the retention: " +
            (turn ? "the frontier stands still" : turn.error().message);

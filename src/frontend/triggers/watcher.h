@@ -15,7 +15,9 @@ class EventWalk;
 
 namespace freezeframe::triggers {
 
-// The events of its condition after that instant.
+class Alarm;
+
+// The events of its condition after that instant, and of an alarm's clearing condition.
 std::unique_ptr<reads::EventWalk> walk_for(const Trigger& trigger, Reader& reader, Instant from,
                                            Duration wait);
 
@@ -51,8 +53,9 @@ class Watcher {
 
   void request_stop() { thread_.request_stop(); }
 
-  // Its trigger is gone. Waits for the thread, and removes the file.
-  void end();
+  // Its trigger is gone: it was dropped, or this node has left the directory. Waits for the thread,
+  // and removes the file.
+  void end(bool is_dropped);
 
   std::string trouble() const;  // Why it is held up, or leaves sensors out. Empty if it is well.
 
@@ -62,7 +65,9 @@ class Watcher {
   Instant saved_position();
   Result<> fetch();
   void start_at(Instant position);
+  bool waits_to_notify() const;
   Result<> check_more(Instant stable);
+  Result<> read_to(Instant to);
   Result<> check_backlogs(Instant from, Instant to);
   Result<> meet(const Error& error, Instant stable);
   Result<> pass_expired(Instant stable);
@@ -78,6 +83,7 @@ class Watcher {
   const ReadOptions options_;
   std::filesystem::path file_;
   Scouts scouts_;
+  const std::unique_ptr<Alarm> alarm_;  // Null for a plain trigger.
 
   std::shared_ptr<const Dataset> dataset_;
   const Trigger* logged_ = nullptr;  // In that.

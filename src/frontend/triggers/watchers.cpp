@@ -103,7 +103,7 @@ void Watchers::match_watchers(const Catalog& catalog) {
   states.swap(states_);
   lock.unlock();
   for (const auto& [key, former] : states) {
-    if (!states_.contains(key)) former.watcher->end();
+    if (!states_.contains(key)) former.watcher->end(catalog.version > 0);
   }
 }
 
