@@ -79,6 +79,8 @@ def test_a_backup_that_would_hide_saved_records_is_refused_and_the_last_stands(
     cluster = make_cluster(groups=2)
     cluster("replace", "--after", "never")
     place(cluster, "bulk", 0, ",".join(CHANNELS))
+    # So the relay is never in group 1, where its writer's clock would end the stall (C5).
+    place(cluster, "silent", 1)
     place(cluster, "relay", 0)
     cluster("at", "now", "--wait", "60s")
     own_clock(cluster, 3).set(-3600)
