@@ -72,7 +72,8 @@ def test_whole_seconds_that_the_count_hides_are_found(trio: Cluster) -> None:
     lambda since: max(0, 1.3 - since) * 0.99 if since > 0 else 0,
     lambda since: max(0, 2.7 - since) * 0.99 if since > 0 else 0,
     lambda since: min(1, max(0, since) * 0.4),
-], ids=["a stall", "a long stall", "a queue that grows"])
+    lambda since: 1.3 if since > 0 else 0,
+], ids=["a stall", "a long stall", "a queue that grows", "a stall that never drains"])
 def test_samples_that_were_held_up_are_in_no_wrong_second(trio: Cluster, delay: Any) -> None:
     numbers = range(3000, 20_000)
     delays = [delay((number - 5000) / 4000) for number in numbers]

@@ -24,7 +24,10 @@ constexpr Duration reordering_max = 20ms;
 // No second can have been lost in a shorter silence.
 constexpr Duration silence_min = 500ms;
 
-// Samples that came with no silence between them, each in the second nearest to its arrival. If a
+// After an outage a stream has the delay that it had. After a stall it has another.
+constexpr Duration delay_change_max = 50ms;
+
+// Samples that came with no outage between them, each in the second nearest to its arrival. If a
 // count goes on and the second does not, those on one side were held up, or the capture's clock
 // stepped. They follow the promptest, and are bad. Gives how many there were.
 std::size_t mend_slipped_seconds(std::span<SensorTime> times, std::span<std::uint32_t> flags) {
@@ -59,7 +62,11 @@ class CapturedRows : public Sink {
   std::uint8_t* add(SensorTime time, Instant arrival, std::uint32_t flags) override {
     least_error = std::min(least_error, std::chrono::abs(arrival - stamp_for(time, 0)));
     Recording& recording = recordings.back();
-    if (arrival >= std::exchange(last_arrival_, arrival) + silence_min || recording.size() == 0)
+    const Duration delay = arrival - stamp_for(time, 0);
+    const bool is_as_prompt =
+        std::chrono::abs(delay - std::exchange(delay_, delay)) <= delay_change_max;
+    const bool was_silent = arrival >= std::exchange(last_arrival_, arrival) + silence_min;
+    if ((was_silent && is_as_prompt) || recording.size() == 0)
       starts_.push_back({recordings.size() - 1, recording.size()});
     recording.times.push_back(time);
     recording.flags.push_back(flags);
@@ -97,7 +104,8 @@ class CapturedRows : public Sink {
 
   std::size_t row_size_ = 0;
   Instant last_arrival_ = beginning_of_time;
-  std::vector<Place> starts_;  // Of each recording, and after each silence.
+  Duration delay_{};           // Of that row.
+  std::vector<Place> starts_;  // Of each recording, and after each outage.
 };
 
 // Gives how many there were.
