@@ -76,3 +76,18 @@ The first rows were tried side by side. The others are two or three runs at full
 | Unawaited batches later, so that the awaited one is smaller | p50 7.3 ms at best: they are still being stored when it comes |
 
 One was kept: the edge's step is put off while a live read waits (71ac5ac). It had a p50 of 5.4 ms twice, and fell behind in a third run while the host was at its busiest.
+
+## Other ways to share out the cores
+
+`bench` cuts the processes, in their order, into pairs of cores with equal work. A large gateway can put a pair a seventh over the mean, and the work counts rewriting, which is not pinned. We suspected both of setting the tail. These are p99s in ms, one run of 4 s each, in turn on a quiet AMD machine.
+
+| Placement | `tidewater`, 100 groups | `real-fleet`, 70 groups | The same at 85, with a cheaper build |
+|---|---|---|---|
+| As it is | 14.9, 17.7 | 17.4, 12.8; and 15.7, 8.2 with a fixed period | Refused, 45, 33 |
+| Gateways first, and then nodes poured in order up to one level | 16.3, 13.9 | 15.4, 8.4 | |
+| The same, counting only live threads | 18.2, 14.5 | 13.0, 8.8 | |
+| The same, with gateways counted at 0.55 | 16.6, 13.4 | 13.5, 7.7 | 20, 71, 48 |
+| Each process on the emptiest pair, away from its gateway | 12.7, 11.9 | 12.3, 9.7 | 34, 43, 57 |
+
+The last row may gain a fifth in lock step, and costs 3% more CPU. No row is better for the fleet than runs of one row differ, so the placement stays.
+A fixed period between pictures of 7, 10 or 14 ms gave the fleet 1,026, 993 and 931 ns, with p99s of 8.2, 9.8 and 11.6, in the quieter round. So the pacer goes on choosing.

@@ -88,3 +88,18 @@ An hour earlier, at 1429a941 and with 8 s a run:
 | The kernel | 165 | 160 |
 
 **Link-time optimisation gained nothing:** 1,168, 1,132 and 1,161 with it, against 1,430, 1,079 and 1,103 without. The 1,430 was a new machine's first run, which stayed seconds behind at three quarters of the cores. We suspect the cost of first touching a virtual machine's memory, and have not shown it.
+
+## After rewriting from memory, and a cheaper simulator
+
+[Performance](../docs/performance.md#on-one-machine) has the runs of 2c2e6b24. The fleet costs about 890 ns on a quiet AMD machine, of which the nodes take 590, the gateways 258 and the readers 42. **That is three times the floor, and the budget of 590 is missed.**
+The script that was to print 0.8.0's figures in that sitting failed on a key that the release lacks, so the ratio of about 0.72 is across two sittings.
+
+| Stage, by separate profiles on crowded Intel cores, where the whole took 813 before | Before | Now | Budget |
+|---|---|---|---|
+| [Replicas' turns, checks, keys and pictures](a-calm-turn.md#what-a-cold-turn-waits-for) | 191 | 184 | 125 |
+| [Rewriting and hashing](rewriting-from-memory.md) | 265 | About 195 | 150 |
+| [The gateway's records and turns](a-place-for-each-record.md) | 153 | 143 | 70 |
+| Simulated sensors | 69 | 35 | 50 |
+| The kernel, on the live path | 150 | 150 | 160 |
+
+The next designs were each built and taken back: a replica that fetches its block gained under 2%, and a place for each run in the open batch lost. A turn's cost is its cold code and data, so what is left is fewer turns, at the price of lag.

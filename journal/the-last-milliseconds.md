@@ -121,3 +121,18 @@ The two took the same time, from 0.4 ms on the best host to 4 on the worst. Writ
 
 **The next questions,** for 2c2e6b24, whose gateways and rewriting are cheaper. On 30 machines, what are the median and the p99 beside the floor's, over three rounds in turn?
 And on 300, where each picture waits for the slowest of 100 groups, does the realistic fleet now run with nothing refused, also with a replica killed each second? It used to refuse up to 98% of its reads.
+
+[Performance](../docs/performance.md#on-300-machines) has the runs. **The fleet now runs on 300 machines with nothing refused, and the lag is missed by far.** Those hosts were the busiest yet: the floor's median was 23 to 41 ms, where it had been 8 to 17.
+Acks took 8 to 10 ms at the median, so most groups were well, and each picture waited for the worst of 100. That run was not traced.
+
+On 30 machines, the third run was traced. These are medians, in ms after the instant.
+
+| | Any group | The slowest |
+|---|---|---|
+| Sealed | 2.7 | 10.8 |
+| On two replicas | 5.1 | 13.4 |
+| Synced on two | 7.2 | 17.1 |
+| At the reader | 18.5 | 22.0 |
+
+So **chains are now the largest stage:** the slowest seal is 9 ms past the lateness, and was 3 without them in the first sitting. Ten groups also get so many questions that they [cut batches unasked](quick-causes.md), 540 a second in place of 240.
+That mode was chosen where a batch is cheap. Through these tunnels it may cost more than it gains, which was not measured. Even with no chains the median was twice the floor's, so conditional effects alone would not meet the goal.
