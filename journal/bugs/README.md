@@ -697,3 +697,4 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A spare joined before it saw that it was full](a-spare-joined-before-it-saw-that-it-was-full.md)
 - [Three answers that misled](three-answers-that-misled.md)
 - [A step back of the machines stalled pictures](a-step-back-of-the-machines-stalled-pictures.md)
+- [A newcomer never got its history](a-newcomer-never-got-its-history.md)

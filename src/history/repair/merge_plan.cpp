@@ -60,8 +60,10 @@ class Planner {
     const bool are_better =
         !common(own_.rollups.coarse(), {{peers_.rollups.whole_from, end_of_time}}).empty() &&
         has_all_rollups_of(peers_, own_);
-    return (are_better || std::ranges::any_of(goal_.damaged, &FileRef::is_rollup)) &&
-           through >= own_.horizon && through <= own_.at();
+    // While one is missing the next may not be made, and then the base need never reach the peer's.
+    if (std::ranges::any_of(goal_.damaged, &FileRef::is_rollup))
+      return through >= own_.horizon && through <= goal_.logged_through;
+    return are_better && through >= own_.horizon && through <= own_.at();
   }
 
   // And all else that this replica could.

@@ -234,11 +234,12 @@ bool Compactor::start_next(bool thorough, std::uint64_t free_bytes) {
   fit_shape();
   if (thorough && is_live_) elbow_room_.tend(shape_, free_bytes);
   // An idle side stream seals only when it is asked to. Meanwhile only the disk's need of room is a
-  // reason to take a shorter step than the other replicas will.
-  std::optional<BaseStep> step = plan(store_.below_frontier());
+  // reason to take a shorter step than the other replicas will. One that goes as far as it can
+  // keeps the end that it waited for, since side streams never catch up with a moving frontier.
   const Instant limit = store_.below_late_frontier();
+  std::optional<BaseStep> step = plan(revision_wanted_ <= limit ? limit : store_.below_frontier());
   const bool must_wait = step && step->to > std::max(limit, base.at());
-  revision_wanted_ = must_wait ? step->to : end_of_time;
+  revision_wanted_ = must_wait ? std::min(revision_wanted_, step->to) : end_of_time;
   if (must_wait) step = thorough ? plan_expiry(limit) : std::nullopt;
   // A block that has found no room must not keep a dropped hold from making some.
   if (step && step->rewrite && !trouble_.empty() && configured_ && keeps_too_much()) step.reset();

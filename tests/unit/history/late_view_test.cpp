@@ -563,6 +563,24 @@ TEST_P(LateView, TheBaseWaitsForAnIdleSideStreamAndSaysSo) {
   EXPECT_EQ(rig->revision_wanted(), end_of_time);
 }
 
+TEST_P(LateView, TheBaseRisesForAPeerThoughSideStreamsAlwaysTrail) {
+  rig.shape.log_bytes = rig.shape.block_bytes = rig.shape.block_bytes_max = 1 << 20;
+  rig.restart();
+  rig.configure(group.config);
+  group.grow(10);
+  group.feed(rig);
+  const Instant wanted = group.now() - 1ms;
+  rig->on_message(peer_of(NodeId{1}), AskChunk{.file = current_base, .base = wanted}, rig.now);
+  for (int step = 0; step < 10; ++step) {
+    const Instant sealed = group.now();
+    group.grow(3);
+    group.store_in(rig);
+    rig->settle(group.now(), sealed);
+    rig.run(40ms);
+  }
+  EXPECT_GE(rig->base(), wanted);
+}
+
 TEST_P(LateView, RefusesAMalformedQueryAboutRivals) {
   rig.configure(group.config);
   group.grow(5);
