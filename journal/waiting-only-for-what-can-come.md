@@ -34,6 +34,9 @@ The audit broke P10 in both of its runs with seed 6. It keeps frames from one ga
 
 Now the standby tells the writer which sensors it still awaits, through a replica, ten times a second. The writer gives up only the others. The word lapses after a second in which the group has acked, so neither an outage nor a pause ends it, and a writer that is left alone is as prompt as a lone one.
 
+**That was the default for an hour, and is not now.** The audit with seed 6 broke P10 again in the same way: one frame of every PMU was late. Its folder was lost, so the cause is not proven. Most likely the word had lapsed, with the standby down, while the writer was kept from the frames.
+So a pair gives devices up only if the operator asks. A word that never lapses would close that hole, and is what we would try next.
+
 | Option | Why not |
 |---|---|
 | The standby lists what it has given up, which is mostly nothing | A standby that started after a unit died has never heard of it, and would keep it awaited for good. Runs of ids are as short. |

@@ -345,7 +345,10 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
         !added)
       settings.bad_devices.push_back({fmt::format("entry {}", place + 1), added.error().message});
   }
-  if (const std::optional<Duration> usual = TRY(parse_waits(top)).give_up_after) {
+  std::optional<Duration> usual = TRY(parse_waits(top)).give_up_after;
+  // P10. One of a pair may miss a device that has never stopped, while the other cannot say so.
+  if (!usual && settings.standby) usual = Duration::max();
+  if (usual) {
     const auto fill = [&](Waits& waits) {
       waits.give_up_after = waits.give_up_after.value_or(*usual);
     };

@@ -43,7 +43,7 @@ def test_a_slow_machine_with_one_of_two_nodes_backs_up_the_present(
     loaded(trio, sensors=5, rate=50)
     clock.set(-3600)
     trio.kill(2)
-    eventually(lambda: "behind a peer" in trio("status", expect=None).stdout)
+    eventually(lambda: "behind the time" in trio("status", expect=None).stdout)
     stamp = Script(trio).save("relay")
     assert trio.json("backup", "--to", tmp_path / "vault", "--json", env=clock.env)["at"] >= stamp
 
