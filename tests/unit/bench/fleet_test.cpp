@@ -186,9 +186,9 @@ TEST(Values, HaveEighteenIndependentBitsOfNoiseInEachChannel) {
       EXPECT_TRUE(bits[bit].all() || bits[bit].none());
       continue;
     }
-    EXPECT_NEAR(bits[bit].count(), records / 2, 180);
+    EXPECT_NEAR(bits[bit].count(), records / 2.0, 180);
     for (std::size_t other = 0; other < bit; ++other)
-      ASSERT_NEAR((bits[bit] ^ bits[other]).count(), records / 2, 180) << bit << " " << other;
+      ASSERT_NEAR((bits[bit] ^ bits[other]).count(), records / 2.0, 180) << bit << " " << other;
   }
 }
 
