@@ -16,6 +16,8 @@ The request does not say where the steps lie. These ways were weighed, and only 
 
 Prometheus 3 is said to ask for one millisecond less before the first step than 2 does, and the request does not tell the two apart. So each step reads two pictures, a millisecond apart. Only 2.42 was run.
 
+**Thinning was the default at first, and is now asked for.** A subquery over an operator has the same hints as a plain selector, so it was thinned too, and missed peaks in silence. Unthinned, a long trend is refused with a reason, which is the safer failure.
+
 A thinned sample has its step's time, and not its record's. A breaker that last changed a month ago then still shows, although Prometheus looks back only five minutes.
 
 One case cannot be told from a plain selector: an operator inside a subquery hides the function around it. The manual lists it.

@@ -34,7 +34,7 @@ The audit broke P10 in both of its runs with seed 6. It keeps frames from one ga
 
 Now the standby tells the writer which sensors it still awaits, through a replica, ten times a second. The writer gives up only the others. The word lapses after a second in which the group has acked, so neither an outage nor a pause ends it, and a writer that is left alone is as prompt as a lone one.
 
-**That was the default for an hour, and is not now.** The audit with seed 6 broke P10 again in the same way: one frame of every PMU was late. Its folder was lost, so the cause is not proven. Most likely the word had lapsed, with the standby down, while the writer was kept from the frames.
+**That was the default for an hour, and is not now.** The audit with seed 6 broke P10 again in the same way: one frame of every PMU was late. So did three of four more runs. The standby was cut off, so its word lapsed, while the writer was kept from frames that the standby heard.
 So a pair gives devices up only if the operator asks. A word that never lapses would close that hole, and is what we would try next.
 
 | Option | Why not |

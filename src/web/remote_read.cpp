@@ -50,7 +50,10 @@ Result<std::optional<Millis>> take_lookback(Query& query) {
   const Result<Duration> lookback = parse_duration(query.take("lookback").value_or("5m"));
   if (!lookback || *lookback < std::chrono::milliseconds(1))
     return fail(ErrorCode::usage, "`lookback` is Prometheus's --query.lookback-delta, such as 5m");
-  if (TRY(query.take_flag("unthinned"))) return std::optional<Millis>();
+  // Thinning makes a day cost as little as a minute. It is off because Prometheus describes a
+  // subquery over an operator as a plain selector, whose peaks would then be missed. Turn it on for
+  // long trends. See journal/dashboards-through-prometheus.md.
+  if (!TRY(query.take_flag("thinned"))) return std::optional<Millis>();
   return std::optional<Millis>(*lookback / std::chrono::milliseconds(1));
 }
 

@@ -92,7 +92,7 @@ def test_queries_have_the_stored_values(trio: Cluster) -> None:
         return {now: stored[at] for now, at in latest.items() if now - at < 150 and at not in bad}
 
     site = Site(trio)
-    with prometheus_of(trio, f"{site.url}api/v1/read?dataset=d") as prometheus:
+    with prometheus_of(trio, f"{site.url}api/v1/read?dataset=d&thinned=true") as prometheus:
         # The first is thinned, and the second has every record.
         for query in ('VA:mag{kv="400"}', 'abs({__name__=~"VA.*", sensor!~"p|mu"})'):
             for first, step in ((0, 1000), (125, 375), (3875, 1)):
@@ -108,6 +108,12 @@ def test_queries_have_the_stored_values(trio: Cluster) -> None:
         assert prometheus.at("mode", START_S) == prometheus.at('v{kv=""}', START_S + 3) == {}
         assert prometheus.ask("series", **{"match[]": "VA:mag"}) == [
             {"__name__": "VA:mag", "_tag_bay_2did": "7", "kv": "400", "sensor": "pmu"}]
+    with prometheus_of(trio, f"{site.url}api/v1/read?dataset=d") as prometheus:
+        assert prometheus.steps("VA:mag", START_S, START_S + 11, "1s") == shown(
+            range(0, 11_001, 1000))
+        # Its request looks like a plain selector's, and thinning would miss the peak at 9.9 s.
+        assert prometheus.steps("max_over_time((VA:mag - 1)[20s:100ms])", START_S + 10,
+                                START_S + 15, "5s") == {10_000: 98.5, 15_000: 98.5}
     assert site.request("/api/v1/read")[0] == 405
     assert site.request("/api/v1/read", "POST")[0] == 400
 
@@ -122,7 +128,7 @@ def test_a_guest_sees_only_the_final_values_of_its_sensors(make_cluster: MakeClu
     site, certs = TlsSite(cluster), cluster.dir / "certs"
     tls = {"ca_file": str(certs / "ca.pem"), "cert_file": str(certs / "nora.pem"),
            "key_file": str(certs / "nora.pem")}
-    with prometheus_of(cluster, f"https://{cluster.host}:{PORT}/api/v1/read?wait=50s",
+    with prometheus_of(cluster, f"https://{cluster.host}:{PORT}/api/v1/read?wait=50s&thinned=true",
                        tls_config=tls) as prometheus:
         cluster("at", f"@{after_s * SECOND}", "--wait", "60s")
         assert prometheus.at("v", after_s) == {"tie/a": 1}
@@ -143,7 +149,7 @@ def test_what_has_expired_has_no_value(trio: Cluster) -> None:
     [new] = write(trio, record("a", 2))
     old_s, new_s = nanos(old["stamp"]) // SECOND, nanos(new["stamp"]) // SECOND + 1
     trio("at", f"@{new_s * SECOND}", "--wait", "60s")
-    with prometheus_of(trio, f"{Site(trio).url}api/v1/read?wait=50s") as prometheus:
+    with prometheus_of(trio, f"{Site(trio).url}api/v1/read?wait=50s&thinned=true") as prometheus:
         assert prometheus.at("last_over_time(v[1h])", new_s) == {"a": 2}
         assert prometheus.steps("v", old_s, new_s, f"{new_s - old_s}s") == {
             (new_s - START_S) * 1000: 2}
