@@ -31,6 +31,7 @@ class Backlog : public ParcelQueue {
   }
 
   [[gnu::always_inline]] void prefetch(std::uint32_t index) const {
+    if (index >= runs_.size()) return;
     __builtin_prefetch(runs_.data() + index, 1);
     __builtin_prefetch(runs_.data() + index + 1, 1);
   }
