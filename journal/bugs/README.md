@@ -698,3 +698,4 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Three answers that misled](three-answers-that-misled.md)
 - [A step back of the machines stalled pictures](a-step-back-of-the-machines-stalled-pictures.md)
 - [A newcomer never got its history](a-newcomer-never-got-its-history.md)
+- [A capture's samples behind a queue](a-captures-samples-behind-a-queue.md)
