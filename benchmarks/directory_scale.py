@@ -8,12 +8,15 @@ Usage: directory_scale.py CASE SIZE...
   clients COUNT    each asks the writer for news once a second, as a gateway does
   holds COUNT      what a retag costs beside so many holds
   sensors COUNT    a read, a write, `status`, a gateway and a failover among so many sensors
+  reads COUNT      pictures of 30 names among so many sensors, live and a minute old
+  sockets GROUPS   those of a subscriber to 30 neighbours, among 400 sensors for each group
   edits COUNT      a client's start, and the directory's memory and restart, after so many retags
                    of 10,000 sensors beside 800 holds
 """
 
 import contextlib
 import datetime
+import importlib
 import itertools
 import json
 import os
@@ -150,7 +153,7 @@ def greeting_to(node: Any, folder: Path) -> bytes:
 
 
 def to_the_directory(request: int, kind: int, body: bytes) -> bytes:
-    """As in docs/formats.md."""
+    """As in docs/internals/formats.md."""
     return b"\xf3" + sized(sized(struct.pack("<IB", 0xFFFFFFFF, 4),
                                  sized(struct.pack("<QB", request, kind), body)))
 
@@ -274,6 +277,43 @@ def sensors(count: int) -> str:
     return "; ".join(found)
 
 
+def reads(count: int) -> str:
+    sys.path.insert(0, str(Path(PROGRAM).parent / "python"))
+    with cluster(2):
+        register_points(count)
+        names = [each.removeprefix("--sensors=") for each in some_names(count)]
+        store = importlib.import_module("freezeframe").connect(warn=False)
+        lines = "".join(json.dumps({"sensor": name, "values": {"v": 2}}) + "\n" for name in names)
+
+        def p99_ms(age_s: int, tries: int) -> float:
+            took = []
+            for _ in range(tries):
+                assert writer.stdin
+                print(lines, end="", file=writer.stdin, flush=True)
+                time.sleep(0.02)
+                start = time.time_ns()
+                assert len(store.at(start - age_s * 10**9, sensors=names, wait="5s")) == 30
+                took.append((time.time_ns() - start) / 1e6)
+            return statistics.quantiles(took, n=100)[98]
+
+        with subprocess.Popen([PROGRAM, "write"], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL,
+                              text=True) as writer:
+            live, old = p99_ms(0, 3000), p99_ms(60, 500)
+    return f"the p99 is {live:.1f} ms live, and {old:.1f} ms a minute old"
+
+
+def sockets(groups: int) -> str:
+    with cluster(groups):
+        register_points(400 * groups)
+        names = [f"--sensors={point(nth)}" for nth in range(30)]
+        with subprocess.Popen([PROGRAM, "watch", "--rate", "30", *names],
+                              stdout=subprocess.DEVNULL) as watch:
+            time.sleep(SAMPLE_S)
+            held = [os.readlink(each) for each in Path(f"/proc/{watch.pid}/fd").iterdir()]
+            watch.terminate()
+    return f"{sum(each.startswith('socket:') for each in held)} sockets"
+
+
 def ask_for_changes(changes: Iterable[bytes], writer: Any, folder: Path) -> None:
     """Eight are in flight at a time. A command for each would take hours."""
     with socket.create_connection((HOST, PORT + writer["id"]), 10) as peer:
@@ -324,8 +364,8 @@ def edits(count: int) -> str:
                 f"{cost('at', 'now')}; a restart takes {restart_s(folder):.1f} s")
 
 
-CASES: dict[str, Callable[[int], str]] = {each.__name__: each
-                                          for each in (rack, idle, clients, holds, sensors, edits)}
+CASES: dict[str, Callable[[int], str]] = {
+    each.__name__: each for each in (rack, idle, clients, holds, sensors, reads, sockets, edits)}
 
 if __name__ == "__main__":
     if len(sys.argv) < 3 or sys.argv[1] not in CASES:

@@ -27,17 +27,22 @@ Result<> run(Reading& reading, const Arguments& arguments) {
   if (!arguments.to->empty()) options.to = instants.back();
   options.read = reading.options();
   const std::unique_ptr<ChangeFeed> feed = TRY(ChangeFeed::open(reading.reader(), options));
+  std::string noticed;
   for (bool was_stalled = false;;) {
     const std::optional<ChangeBatch> batch = TRY(feed->next());
     if (!batch) return {};
     if (!std::exchange(was_stalled, batch->stall.has_value()) && batch->stall)
       fmt::print(stderr, "waiting: {}\n", printable(batch->stall->message));
-    TRY(write_batch(*batch, reading.notation(), !arguments.is_long->empty(), emit));
+    const DoubtNotice doubts = doubts_in(*batch, reading.reader());
+    if (const std::string notice = doubts.text(); !notice.empty() && notice != noticed)
+      fmt::print(stderr, "{}\n", noticed = notice);
+    TRY(write_batch(*batch, doubts, reading.notation(), !arguments.is_long->empty(), emit));
   }
 }
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::final_records);
+  app.remove_option(app.get_option("--follow-devices"));
   const auto arguments = std::make_shared<Arguments>();
   arguments->from = reading->add_instant(app, "--from", "Start after this instant");
   arguments->cursor =

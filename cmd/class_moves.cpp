@@ -18,15 +18,14 @@ constexpr Duration look_again_after = 50ms;
 // then the new group would not wait for its records.
 constexpr Duration idle_scripts_hear_within = 1500ms;
 
-// The sensors whose records may still go to another class than the catalogue's.
+// The sensors whose records may still go to a removed group, or to a class that is not theirs.
 class Stragglers {
  public:
   Stragglers(Admin& admin, const std::string& dataset, const std::vector<SensorId>& ids)
       : admin_(admin), catalog_(admin.cached()), dataset_(*catalog_->find(dataset)) {
     for (const SensorId id : ids) {
       const Sensor& sensor = *dataset_.find(id);
-      const auto is_of_another_class = [&](GroupId group) { return !is_in_class(id, group); };
-      if (!sensor.retired && std::ranges::any_of(sensor.former_groups, is_of_another_class))
+      if (!std::ranges::all_of(sensor.former_groups, [&](GroupId in) { return may_stay(id, in); }))
         found_in_[sensor.home()][id] = beginning_of_time;
     }
   }
@@ -61,8 +60,10 @@ class Stragglers {
   const std::string& obstacle() const { return obstacle_; }
 
  private:
-  bool is_in_class(SensorId id, GroupId group) const {
-    return dataset_.class_of(group) == dataset_.class_of(dataset_.find(id)->group);
+  bool may_stay(SensorId id, GroupId group) const {
+    const Sensor& sensor = *dataset_.find(id);
+    if (group != sensor.group && catalog_->find(group)->removed) return false;
+    return sensor.retired || dataset_.class_of(group) == dataset_.class_of(sensor.group);
   }
 
   // False if the group does not answer.
@@ -80,7 +81,7 @@ class Stragglers {
       found_in_[move.group][id] = move.after;
       to_ask.insert(move.group);
     }
-    std::erase_if(here, [&](const auto& each) { return is_in_class(each.first, group); });
+    std::erase_if(here, [&](const auto& each) { return may_stay(each.first, group); });
     return true;
   }
 
@@ -127,8 +128,8 @@ class Stragglers {
 Result<> adopt_briefly(const std::string& cluster, const std::string& dataset,
                        const std::vector<SensorId>& ids) {
   if (ids.empty()) return {};
-  const auto writer =
-      TRY(Gateway::open(cluster, {.dataset = dataset, .catalog = CatalogUse::minimal}));
+  const auto writer = TRY(Gateway::open(
+      cluster, {.dataset = dataset, .catalog = CatalogUse::minimal, .adopts_retired = true}));
   TRY(writer->adopt(ids));
   TRY(writer->wait_until_ready());
   return writer->finish();
@@ -148,8 +149,8 @@ Result<> carry_out_moves(const OperatorOptions& options, Admin& admin, const std
     if (left == 0) return {};
     if (steady_now() >= deadline) {
       return fail(ErrorCode::unavailable,
-                  "{} of the sensors may still be written in their old class: {}. The change of "
-                  "class stands, and their writers carry it out once they can; see `status`",
+                  "{} of the sensors may still be written in their old class or group: {}. The "
+                  "change stands, and their writers carry it out once they can; see `status`",
                   left, adopted ? stragglers.obstacle() : adopted.error().message);
     }
     adopted = adopt_briefly(options.cluster, dataset, unwritten);

@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "frontend/lost_notice.h"
 #include "frontend/matrix_output.h"
 #include "reading.h"
@@ -18,6 +21,13 @@ Result<std::size_t> print_raw(Reading& reading, Instant from, Instant to, RangeO
   return count;
 }
 
+// A pipe's usual 64 kB make its two ends wake each other a dozen times for each batch. This is the
+// most that Linux allows by default. If it refuses, or the output is no pipe, nothing changes.
+void widen_output_pipe() {
+  constexpr int pipe_bytes = 1 << 20;
+  std::ignore = fcntl(STDOUT_FILENO, F_SETPIPE_SZ, pipe_bytes);
+}
+
 struct RangeArguments {
   std::optional<std::string> every;
   std::optional<std::string> rate;
@@ -33,6 +43,7 @@ Result<> print_range(Reading& reading, const RangeArguments& given) {
   if ((step || rate) && reading.raw())
     return fail(ErrorCode::usage, "--{} has no raw format; use arrow", step ? "every" : "rate");
   const std::vector<Instant> span = TRY(reading.open());
+  if (reading.arrow()) widen_output_pipe();
   const std::size_t count = TRY(step   ? reading.output().pictures(span[0], span[1], *step)
                                 : rate ? write_matrix(reading.output(), span[0], span[1], *rate)
                                 : reading.raw() ? print_raw(reading, span[0], span[1], order)

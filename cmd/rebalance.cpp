@@ -1,5 +1,6 @@
 #include "admin/draining.h"
 #include "admin/holdup.h"
+#include "class_moves.h"
 #include "directory/group_loads.h"
 #include "directory/rebalancing.h"
 #include "freezeframe/reader.h"
@@ -70,6 +71,19 @@ Result<std::map<SensorId, double>> measure_rates(const Options& options, const D
   return rates;
 }
 
+// Pictures ask a removed group until it has noted that each of its sensors has left.
+Result<> empty_removed_groups(const Options& options, Admin& admin) {
+  const CatalogPtr catalog = TRY(fetch_catalog(admin));
+  const auto is_removed = [&](GroupId group) { return catalog->find(group)->removed; };
+  std::vector<SensorId> leaving;
+  for (const Sensor& sensor : TRY(catalog->dataset(options.dataset))->sensors) {
+    if (std::ranges::any_of(sensor.former_groups, is_removed)) leaving.push_back(sensor.id);
+  }
+  if (const Result<> left = carry_out_moves(options.common, admin, options.dataset, leaving); !left)
+    fmt::print(stderr, "Pictures still ask a removed group, since {}.\n", left.error().message);
+  return {};
+}
+
 Result<> check_can_grow(const Options& options, Admin& admin, const std::string& sensor_class) {
   const CatalogPtr catalog = TRY(fetch_catalog(admin));
   const Dataset& dataset = *TRY(catalog->dataset(options.dataset));
@@ -111,7 +125,8 @@ Result<> run(const Options& options) {
   if (options.sensor_class)
     std::erase_if(moves, [&](const auto& move) { return dataset.class_of(move.to) != resized; });
   if (!options.dry_run) TRY(admin->move_within_classes(options.dataset, moves));
-  // This also completes a removal that was interrupted.
+  // These also complete a removal that was interrupted.
+  if (!options.dry_run) TRY(empty_removed_groups(options, *admin));
   const std::set<NodeId> freed = nodes_to_free(catalog, dataset);
   if (!freed.empty() && !options.dry_run) {
     TRY(begin_drain(*admin, freed, /*for_now=*/true));

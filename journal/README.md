@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each key decision: the problem, the options with their numbers, the wrong guesses and the choice. An entry
-tells what was true when it was measured. [The manual](../docs/architecture.md) describes the product as it is now, and
+tells what was true when it was measured. [The manual](../docs/internals/architecture.md) describes the product as it is now, and
 [performance](../docs/performance.md) has the current figures.
 
 *Tidewater* is the reference load: 40,000 sensors at 1,000 records a second, on 100 groups of three nodes. *The floor*,
@@ -18,6 +18,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Batches on demand](batches-on-demand.md) | When is a batch cut? | When a reader waits for it, and otherwise every few milliseconds. |
 | [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | A view evicts it, named by its peers or by whoever waits. A majority frontier is a setting. |
 | [Side streams](side-streams.md) | How does a revision become final, if an idle stream sends nothing? | A replica tells the writer that someone waits, and it seals once. |
+| [A removed group rests](a-removed-group-rests.md) | How does a picture do without a group that still has records? | The reader keeps its part, until another group shows a move into it. |
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
 | [A directory for a continent](a-directory-for-a-continent.md) | What stopped a cluster of a thousand nodes? | Replacements that were planned singly, a limit on clients, and whole heads in the log. |
 | [Many sensors](many-sensors.md) | What grows with the number of sensors? | Copies of the catalogue, and batches that no single one supersedes. |
@@ -49,6 +50,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [The cost of a record](cost-of-a-record.md) | How does one thread take 2 million records a second? | One cache line for each sensor, which also takes stragglers, and one run for a frame of them. |
 | [A busy gateway](a-busy-gateway.md) | What if one thread is not enough? | Others take over its sockets, and the core stays as it is. |
 | [The gateway's share of a record](the-gateways-share.md) | What does a record cost a gateway? | One path for all traffic, fewer batches and fewer wake-ups took off about a third. |
+| [One spool](one-spool.md) | Can records and frames with no sensor share a spool? | They share one mechanism on the simulated disk, and keep their two folders. |
+| [A smaller gateway](a-smaller-gateway.md) | Can it be as small as in 0.8.0? | Not without promising less. It has next to no dead or repeated code. |
 | [The outbox](the-outbox.md) | How is catching up made cheap? | Batches are cut through an outage, and are spooled as they are. |
 | [Quick causes](quick-causes.md) | How few messages can a link take? | Two, if the cause's replicas report to the effect's gateway. |
 | [Classes](classes.md) | How does a slow source stop delaying the others? | Each class has its own lateness and groups, on the same nodes. |
@@ -62,9 +65,11 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [A link of finite width](a-link-of-finite-width.md) | Why did one blip stall a narrow link for good? | Repeats kept it full. Now only a reported gap is sent again, and the window follows the acks. |
 | [One list of holds](one-list-of-holds.md) | What keeps a seal back? | The least of a list of holds, each with a reason, which `status` prints. |
 | [Untidy traffic](untidy-traffic.md) | What do crowds of readers, deep reordering and repeats cost? | Mostly wake-ups. A crowd asks one replica, a long lateness gets fewer batches, and waiting records lie in a ring. |
+| [Acks that gather](acks-that-gather.md) | Which of a gateway's wake-ups can go, and why did `wide-area`'s p99 seem to rise? | Those for acks, which are now read at the next timer. That p99 is a lost cause's wait, and moves as much with the seed. |
 | [A calm turn](a-calm-turn.md) | What do a replica's policies, a pair and a crowd cost? | The policies cost little. A pair's cost was its look-ups, which now go by streak. A crowd's batches share one grid. |
 | [Waiting only for what can come](waiting-only-for-what-can-come.md) | Why did one dead PMU delay every picture? | All had one lateness. Now each has its own, a gap in a TCP stream is final, and a device may be away. |
 | [Who held the frontier](who-held-the-frontier.md) | How can `status` explain a stall that is over? | Batches name their hold, and replicas sample the lag and its holder. |
+| [Where a turn waits](where-a-turn-waits.md) | Is it data or code, and how far is each stage from its budget? | Mostly code, and fetching that ahead costs what it saves. Only fewer batches gain over 2%. |
 | [Fewer turns](fewer-turns.md) | What does the batch between pictures cost? | 5 to 9% of the CPU. It is dropped only once acks queue, since it shortens the awaited batch. |
 | [Shares of the spool and buffer](shares-of-the-spool.md) | How does a stuck group spare the others? | Each group has a reserve, and may take four fifths of the common room that is left. |
 | [A time needs an independent clock](a-time-needs-an-independent-clock.md) | When is a record's time good? | When a clock that did not make it bears it out. Otherwise the record waits, or is marked. |
@@ -100,6 +105,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Rewriting from memory](rewriting-from-memory.md) | Can rewriting meet its budget, or should a replica fetch its peers' block? | It costs about 0.7 of what it did, which misses the budget. Fetching was built, and saved under 2% of the fleet's CPU. |
 | [Scans send stored runs](scans-send-stored-runs.md) | Can a scan keep up with a column store? | With DuckDB, yes, if readers decode. Reads of a few milliseconds still lose. |
 | [Short reads in one round trip](short-reads-in-one-round-trip.md) | How do reads compare with a modern ClickHouse? | Short ones win once their questions go together. Long scans are level at best. |
+| [Merging a scan's runs](merging-a-scans-runs.md) | Can a scan by time be as quick as ClickHouse's in no order? | No. A merge saves a third, and the kernel's copies and the gather remain. |
 | [A year of files](a-year-of-files.md) | What grows with the history? | No longer memory, the start, the work for a block or the tier's audit. The count of files does. |
 | [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
 | [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
@@ -130,6 +136,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Alarms](alarms.md) | Who tells the control room? | Each of the three watchers posts to Alertmanager, before it logs its progress. |
 | [Tables that scale](tables-that-scale.md) | Why did a small range take gigabytes in pandas? | Each channel's name was a column. Long tables and aliases are linear. |
 | [SQL in DuckDB](sql-in-duckdb.md) | How does SQL reach the store? | By an extension on DuckDB's stable interface. |
+| [A report of quality](a-report-of-quality.md) | How are a day's records counted without reading them? | By a summary that also counts, from two more fields of each index. |
+| [Signals that last](signals-that-last.md) | Where is an alias kept, and how does a read follow a device? | In tags; and by naming the device's sensors alike in the read's catalogue. |
 | [Dashboards through Prometheus](dashboards-through-prometheus.md) | How does Grafana reach the store? | By Prometheus's remote read, thinned only for a plain selector. |
 | [Credentials for some sensors](credentials-for-some-sensors.md) | Where is a guest kept to its sensors? | In `serve`. Nodes refuse its credential. |
 | [Pictures of slow sensors](pictures-of-slow-sensors.md) | What does a picture of a million sensors cost? | What has changed since the reader's last. |
@@ -184,6 +192,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Keeping a range's pages encoded](keeping-pages-encoded.md) | Where does a range's time go? | Into memory, so neither side has a decoded page any more. |
 | [Figures of earlier releases](figures-of-earlier-releases.md) | What did earlier releases measure? | Their tables, with the scenarios that were not run again. |
 | [The last check of 0.7.0](the-last-check-of-0.7.0.md) | Did the release pass the audit? | In seven runs of eleven. |
+| [The last check of 0.11.0](the-last-check-of-0.11.0.md) | Did it keep its promises? | Every answer was right. A timed audit failed on a full machine. |
 | [The last check of 0.8.0](the-last-check-of-0.8.0.md) | Did it pass, and what did its fixes cost? | The audit passed, and the fleet's load costs no more. |
 | [Three voters within seconds](three-voters-within-seconds.md) | How does a newcomer vote before it has the history? | It takes the base alone, and its files are simply missing until they come. |
 

@@ -67,3 +67,28 @@ its batches are no larger than its window, which starts at 16 kB, it has no pace
 | After | 30 ms | 3.2 s |
 
 The tester's script, with real devices behind `tc`, was lost with its machine, and was not run again.
+
+**A shorter queue.** The least window, three times over for each of two groups, was still a seventh of a second of the spare width. It is now 4 kB, and the side stream keeps a queue of 5 ms and rests after a wait of 10. One run each, on shared cores:
+
+| | Pictures in the first 2 s of the drain, p50 and worst | The last late verdict |
+|---|---|---|
+| Width 1.33, before | 70 and 159 ms | 3.8 s |
+| With only the shorter queue | 48 and 104 ms | 4.0 s |
+| And the smaller window | 36 and 78 ms | 4.1 s |
+| A wide link, before and after | No change | 3.0 and 3.0 s |
+| The same, with every node stopped for 20 ms in each 30 | No change | 3.1 and 3.1 s |
+
+## Every case, with real devices
+
+100,000 records a second behind `tc tbf`, one run each on four shared cores. The lag is 95 to 123 ms with no fault, and was looked at every 5 s. The rule allows 2 *d* / *s* + 1 s, for an outage of *d* with a share *s* to spare. No record was rejected, and there was no gap.
+
+| Width | Outage | Allowed | Caught up by |
+|---|---|---|---|
+| 1.5 | All packets lost for 0.3 s | 2.2 s | The first look |
+| 1.5 | Nodes paused for 0.3 s, and for 1 s | 2.2 and 5 s | The first look |
+| 3 | Paused for 3 s, and for 10 s | 4 and 11 s | The first look |
+| 2 | Paused for 3 s | 7 s | The first look |
+| 1.3 | Paused for 3 s | 21 s | 146 ms at 5 s, and 103 at 10 s |
+| 0.83 for 15 s, then 1.2 | 2.7 s behind | 28 s | 158 ms at 10 s, and 106 at 20 s |
+
+A look every 5 s cannot confirm a bound that is shorter than that.

@@ -55,4 +55,3 @@ Slow nodes put sound frames in doubt, and so does a step of every clock until th
 - If two nodes of a group are wrong by whole seconds, the gateway follows them, and so do samples without `refrTm`. `status` then names the gateway's wall clock.
 - A gateway that is a second ahead of its nodes may have its stream closed at each grace. Its frames are then in the late log, and in doubt.
 - An import of a spool marks samples whose clock it can show to be wrong. In another boot it can only name them.
-- A gateway of the library loses its spans if it is killed while the directory is down.

@@ -52,6 +52,10 @@ Backlogs that are kept and judged as streaks would mend that. Until then the bac
 
 ## Missed read-backs
 
+**Two were the checker's own faults, and are mended.** It gave a third replica until the records were 6 s old, so behind a longer backlog that wait was over before they were stable. It now counts from when the other two answered.
+And it asked for records under a retention of 1 s during a burst that starves ranges by design. It now holds the two ends of a burst beforehand, so it must be given them. On two cores, a burst of 20 s missed 41 read-backs before and none after, in one run each.
+A hold that is added only once a read-back is overdue would change the group's config in the middle of the fault that is being measured. What follows is from before.
+
 Runs with a long pause, and `thousand-nodes`, failed for read-backs that were missed. Those hide no lost record that we could find.
 The checker counts a refusal as `lost`, or as `expired` within the retention, as a lost record, and there was none. A read-back is missed when the machine is so full that ranges, which have the least priority, are not answered before their records expire.
 

@@ -58,3 +58,28 @@ That is 0.89 of the CPU, where the aim is 0.55. The floor was not run beside the
 ## Not tried
 
 Ending direct rows once an epoch is in force, trimming `AckedVerdicts`, and a short path for a turn in which nothing changed. Rests alone will not reach the budget.
+
+## Resting for busy replicas
+
+Acks do not queue on a machine that is just full, since rewriting gives way to them and falls behind instead. So the batch between pictures stayed where it could least be afforded. We timed always resting again, with the cheaper gateway: three rounds in turn on a quiet AMD machine without AVX-512.
+
+| Workload | The batch is kept: CPU | p99 | Always resting: CPU | p99 |
+|---|---|---|---|---|
+| `real-fleet`, 55 groups | 978, 917, 928 | 12.6, 6.2, 7.3 | 801, 848, 809 | 7.8, 8.6, 7.5 |
+| `real-fleet`, 80 groups | 970, 974, 961; **rewriting fell behind** each time | 30, 25, 20 | 826, 944, 842 | 14, 17, 23 |
+| `tidewater`, 80 groups | 671, 697, 645 | 8.1, 9.4, 6.9 | 610, 658, 590 | 9.8, 12.0, 9.1 |
+
+Resting saves an eighth of the CPU, and adds 0.9 ms to the median and 3 ms to an ack. Always resting would bring the figure for 55 groups nearer its aim, but a user with cores to spare wants the lag. So a replica whose rewriting is short of time now says so in its acks, and the writer rests while two do. A lower threshold on the acks' queueing was no way: `tidewater` queues more than the full fleet does, and only loses by a rest.
+
+**With that rule,** 80 groups passed on the same machine in three runs of three, with a p99 of 82, 13 and 14; the first round was noisy. At 90 the rewriting fell behind.
+
+On a faster machine we tried the threshold, with 100 groups. Each figure is one run.
+
+| A replica is busy once a block is late by | `real-fleet`: cores | p50 | p99 | `tidewater` with rewriting: p50 | p99 |
+|---|---|---|---|---|---|
+| Never, as in 0.10.0 | 27.4; collapsed | 5.5 | 9.4 | 3.5, 3.5 | 7.1, 8.2 |
+| One and a half of its spans, for 3 s | 29.4; collapsed | 6.9 | 13.2 | | |
+| Two thirds | 27.6, 28.4, 26.5 | 6.4, 7.2, 6.0 | 10.9, 14.7, 11.5 | 3.7, 4.0 | 9.2, 8.5 |
+| **A third, as kept** | 25.3, 25.5 | 7.3, 7.1 | 12.3, 11.8 | 4.7, 4.5 | 8.9, 8.3 |
+
+So the rule costs about 1 ms at the median where a machine is 70 to 85% full, and the one good run of 0.10.0 had the best tail. It buys two cores of margin on a machine where a run without it collapsed one time in two. We chose the margin. The first block, which all replicas of a new cluster make at once, probably trips it for the whole of such a short run.

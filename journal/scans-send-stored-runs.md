@@ -28,6 +28,7 @@ Milliseconds from Python, the median of three runs, on three shared cores. Every
 | The same, by time | 1,156 | 3,284 | 1,163 | 4,120 |
 
 A matrix of 200 PMUs for an hour, at 30 rows a second, took 650, 420 and 400, against a goal of 300.
+It was then made from records, on one thread. Now each window's thread decodes its runs straight into the rows that lie within them. With 220 sensors, in turn with the old way on two busy cores that the nodes shared, nine runs each took 261 to 330 against 560 to 753. The reader's CPU fell from 0.66 s to 0.26 s, and its rise in memory from 2.3 times the matrix to 1.2. Derived and scaled channels, and sensors with quality words, still go by records.
 
 ## The choices
 

@@ -122,7 +122,7 @@ The two took the same time, from 0.4 ms on the best host to 4 on the worst. Writ
 **The next questions,** for 2c2e6b24, whose gateways and rewriting are cheaper. On 30 machines, what are the median and the p99 beside the floor's, over three rounds in turn?
 And on 300, where each picture waits for the slowest of 100 groups, does the realistic fleet now run with nothing refused, also with a replica killed each second? It used to refuse up to 98% of its reads.
 
-[Performance](../docs/performance.md#on-300-machines) has the runs. **The fleet now runs on 300 machines with nothing refused, and the lag is missed by far.** Those hosts were the busiest yet: the floor's median was 23 to 41 ms, where it had been 8 to 17.
+[The figures of 0.10.0](figures-of-earlier-releases.md#on-300-machines) have the runs. **The fleet now runs on 300 machines with nothing refused, and the lag is missed by far.** Those hosts were the busiest yet: the floor's median was 23 to 41 ms, where it had been 8 to 17.
 Acks took 8 to 10 ms at the median, so most groups were well, and each picture waited for the worst of 100. That run was not traced.
 
 On 30 machines, the third run was traced. These are medians, in ms after the instant.
@@ -136,3 +136,49 @@ On 30 machines, the third run was traced. These are medians, in ms after the ins
 
 So **chains are now the largest stage:** the slowest seal is 9 ms past the lateness, and was 3 without them in the first sitting. Ten groups also get so many questions that they [cut batches unasked](quick-causes.md), 540 a second in place of 240.
 That mode was chosen where a batch is cheap. Through these tunnels it may cost more than it gains, which was not measured. Even with no chains the median was twice the floor's, so conditional effects alone would not meet the goal.
+
+## What each message buys
+
+**The questions.** On 30 machines a node handles 2,090 messages a second, and the floor's 900. Which of them buy lag, and which cost it? The candidates are the batches that are cut unasked for causes, the batch between pictures, the replicas' own suspicions and penalties, and the move of a slow sync to a thread. One machine cannot say, since a message costs it no tunnel and no wake-up of a virtual core.
+
+**The next questions.** The traces show that all three replicas of a group sync 6 to 13 ms late at the same moment, once a second, which is when they save a block. Does it help to stagger them, or to write the block out in pieces? And what do batches for likely causes alone, and no batch between pictures, do to the lag?
+
+### What the two sittings showed
+
+Each row is one traced run of 6 s on 30 machines. The hosts were quiet in the first sitting. In the second they grew busier run by run, so its later runs say nothing, and are left out: their medians were 25 to 75 ms, and the floor's 8 to 16.
+
+| ms | p50 | p99 | The slowest seal, p50 | A node's batches a second | Its messages |
+|---|---|---|---|---|---|
+| **First:** the floor, before and after | 4.6, 6.2 | 7.6, 19 | | | |
+| 0.10.0 | 11.5 | 59 | 3.9 | 607 | 2,800 |
+| No unasked batches | 11.1 | 30 | 4.8 | 259 | 1,960 |
+| The same, with the majority frontier | 12.3 | 40 | 6.1 | 257 | 1,710 |
+| The same, with syncs of up to 10 ms inline | 13.2 | 40 | | | |
+| The same, without real-time priority | 11.1 | 29 | 4.9 | 259 | 2,100 |
+| No chains | 9.2 | 27 | 2.2 | 245 | 2,000 |
+| **Second:** the floor, before and after | 6.7, 7.8 | 14, 33 | | | |
+| No unasked batches | 19.1 | 100 | 8.5 | 265 | 1,960 |
+| With blocks written out in pieces | 17.4 | 91 | 8.2 | 260 | 2,000 |
+| With replicas that rewrite in turn | 15.9 | 83 | 7.5 | 260 | 2,080 |
+| That, and unasked batches for likely causes | 14.9 | 396 | 6.0 | 268 | 2,100 |
+
+**The unasked batches bought nothing.** They sealed 0.9 ms sooner, and the machines lost as much to the work. Now a batch goes unasked only if it has a record of a sensor that reports no more often than those that are asked about, and sources gather for at most 0.4 ms meanwhile. That keeps the gain for 9 more batches a second, in place of 350.
+
+**Replicas rewrote together.** They cut their blocks alike, so they saved them at the same moment, and each sync of the log then took 6 to 13 ms. With ten groups that reaches one picture in ten, and with 100 nearly all. The small program above had missed it, since it looked at each host alone. Writing the block out in pieces left the stalls as they were, so the cause may be the new file's metadata. Turns do not shorten a stall either, but a picture can pass one replica.
+On one machine with its files in memory the turns changed nothing that three runs could show.
+
+**1,200 messages are out of reach of tuning.** Of 1,960, batches and their acks are 520, word of awaited instants and epochs to the writer 170, reads 480, rows between peers 430, the standby 160, causes 110 and heartbeats 90. With no batch between pictures there were 196 batches, but standbys took over falsely several times a second, and the lag was worse. More leeway between peers saved at most a quarter of their rows.
+
+**The last questions.** In four rounds in turn, what do those changes gain together over 0.10.0, beside the floor? And on a starved host, is a sync quicker inline than on its thread, which takes two more wake-ups?
+
+| Four rounds of 6 s, in turn | p50 | p99 |
+|---|---|---|
+| The floor | 8.8, 7.5, 6.3, 7.4 | 23, 14, 11, 15 |
+| 0.10.0 | 26, 21, 19, 16 | 123, 59, 51, 43 |
+| With the changes | **401 of 630 reads refused**, 19, 21, 13 | The same, 112, 148, 35 |
+| The same, with syncs of up to 16 ms inline | 35, 15, 21, 13 | 230, 50, 55, 29 |
+
+Half of the nodes were losing over an eighth of a core, and each run went by how much its worst gateway lost. In the first round that was 2.7 of its four cores for the last two rows, against 0.9 for 0.10.0. So **the gain of the changes is not shown above the noise,** apart from a fifth less CPU on each node's machine. Inline syncs had the better tail in each pair. We still left the threshold at 2 ms: the gain is only on starved hosts, and on a disk that is truly slow every read of history would wait behind a sync, which we did not time.
+
+**On 300 machines** each picture used to meet some group whose three replicas were all saving a block. Do the turns bring the median nearer the floor's there, and does the fleet still run with nothing refused, also with a replica killed each second? Only that size has so many groups.
+They did not: [the runs](../docs/performance.md#on-separate-machines) had medians of 115 to 202 ms against the floor's 28 and 32, with gateways that lost up to 2.3 of their four cores. Nothing was refused. One more sitting on 30 machines asks for the release's own figures, in three rounds beside the floor.

@@ -26,18 +26,41 @@ The core learns two things of a sensor, through `Intake::expect`, and knows noth
 
 - The first second of a silence still costs the device's lateness. Nothing tells a dead PMU from a slow one sooner.
 - A concentrator is one device, so it is away only as a whole.
-- The simulator does not call `expect`. Unit tests on its rig do, and so does `bench`'s event `silence`.
+- A device that stops while one gateway of its pair is down is awaited until that one is back.
 
 ## A pair gives a device up together
 
 The audit broke P10 in both of its runs with seed 6. It keeps frames from one gateway of a pair for over a second, while the other hears them. That gateway gave the device up, and the first frame that it heard again was late, though the device had never stopped. One gateway's silence is not the device's, so a pair's default was at first `"never"`, and a dead unit cost a pair its lateness.
 
-Now the standby tells the writer which sensors it still awaits, through a replica, ten times a second. The writer gives up only the others. The word lapses after a second in which the group has acked, so neither an outage nor a pause ends it, and a writer that is left alone is as prompt as a lone one.
+So the standby tells the writer which sensors it still awaits, through a replica, ten times a second, and the writer gives up only the others.
 
-**That was the default for an hour, and is not now.** The audit with seed 6 broke P10 again in the same way: one frame of every PMU was late. So did three of four more runs. The standby was cut off, so its word lapsed, while the writer was kept from frames that the standby heard.
-So a pair gives devices up only if the operator asks. A word that never lapses would close that hole, and is what we would try next.
+**The first such word lapsed** after a second in which the group had acked, so that a writer that was left alone would be as prompt as a lone one. The audit with seed 6 broke P10 again in the same way, and so did three of four more runs. The standby was cut off, while the writer was kept from frames that the standby heard.
+
+**Now silence is never a word.** A word that merely stays in force has three holes of its own, so there is more to it:
+
+| Hole | Rule |
+|---|---|
+| The device returns, the standby is cut off, and the writer misses the device again. The old word still says "given up". | A word counts for one absence. Hearing the device ends it. |
+| A paused replica passes on a word from before this absence. | A word says through when its sender had read its sources, and counts only if the other had given the device up by then. |
+| The standby has not yet followed a sensor's move, and so leaves it out. | It leaves out only sensors that it knows the writer to claim, and that it awaits in no group. |
+
+The writer answers with its own word. So a takeover keeps what they agreed, and the standby no longer waits a whole grace before it takes over on account of a dead device, which the simulator showed on its first day with silent devices.
+
+**The proof.** The simulator's gateways now run the product's `Absence`, and its devices fall silent for either gateway or both. The checker excuses a late frame only if all the site's gateways had the device away at one moment.
+It catches a gateway that gives up alone at the first seed. It missed a word that outlasts its absence, until a returning device's first frames were made slow; now it takes 70 seeds. It has not caught a word from before the absence, which only a unit test shows.
+The audit with seed 6 passed both runs that it finished. Two more, side by side on four shared cores, starved in a backup and were stopped.
+
+| One PMU of 200, behind a pair; p50 and p99 in ms, one run each | Before | Now |
+|---|---|---|
+| Healthy | 13.7, 20.9 | 11.5, 16.1 |
+| Silent | 122.5, 125.7 | 11.6, 19.0 |
+| Disconnected | 122.5, 129.7 | 10.6, 17.7 |
+
+A frame that only the standby hears is late, and the two dial a returning device separately. Of 14 returns, 9 had 1 to 3 late frames before. Now 1 had one, and 2 had 48: most likely the device came back between the two gateways' dials, which are a second apart. We did not trace those.
 
 | Option | Why not |
 |---|---|
 | The standby lists what it has given up, which is mostly nothing | A standby that started after a unit died has never heard of it, and would keep it awaited for good. Runs of ids are as short. |
 | The standby lists the sensors whose records it has had to log | That comes a lateness too late for a connection that breaks, and later still for a tracked clock. |
+| The word lapses after a minute, and not a second | The audit would pass, and a cut of over a minute would still make a frame late. |
+| A gateway alone gives up a device whose TCP connection is down, since it recalls that one before it asks | Some devices send as soon as they are connected. It would be the next step for a pair that is left alone. |

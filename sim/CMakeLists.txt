@@ -1,6 +1,6 @@
 # The simulator links the deterministic core and nothing of the runtime.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-add_executable(sim EXCLUDE_FROM_ALL ${sources})
+add_executable(sim EXCLUDE_FROM_ALL ${sources} ${PROJECT_SOURCE_DIR}/src/devices/absence.cpp)
 target_include_directories(sim PRIVATE .)
 target_link_libraries(sim PRIVATE core)
 target_precompile_headers(sim PRIVATE <fmt/format.h> <functional> <map> <set> <variant>)

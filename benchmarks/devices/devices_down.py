@@ -122,10 +122,13 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
         multiprocessing.Process(target=serve, args=(options.devices, fault), daemon=True).start()
         relay = stack.enter_context(contextlib.closing(Publisher("lo")))
         entries = [f'"127.0.0.1:{FIRST_PORT + number}"' for number in range(options.devices)]
-        (folder / "gateway.toml").write_text(
-            f'devices = [{", ".join(entries)}, {{ protocol = "goose", interface = "lo" }}]')
-        gateway = spawn("gateway", folder / "gateway.toml", "--json")
-        assert gateway.stdout and "ready" in gateway.stdout.readline()
+        settings = 'slot = "pair"\nstandby = true\n' if options.pair else ""
+        settings += f'devices = [{", ".join(entries)}, {{ protocol = "goose", interface = "lo" }}]'
+        for file in [folder / f"gateway-{n}" / "devices.toml" for n in range(1 + options.pair)]:
+            file.parent.mkdir()
+            file.write_text(settings)
+            gateway = spawn("gateway", file, "--json")
+            assert gateway.stdout and "ready" in gateway.stdout.readline()
         for fault.value, name in enumerate(FAULTS):
             began = time.time_ns()
             if name == "a GOOSE relay":
@@ -151,6 +154,7 @@ def main() -> None:
     parser.add_argument("program")
     parser.add_argument("--devices", type=int, default=200)
     parser.add_argument("--seconds", type=int, default=10, help="for each fault")
+    parser.add_argument("--pair", action="store_true", help="run a pair of gateways")
     parser.add_argument("--why", action="store_true", help="also print `status --why`")
     options = parser.parse_args()
     if [name for _, name in socket.if_nameindex()] != ["lo"]:

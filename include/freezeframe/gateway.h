@@ -1,4 +1,4 @@
-// Writes records to a dataset. docs/writing.md is the guide.
+// Writes records to a dataset. docs/using/writing.md is the guide.
 //
 //   auto gateway = Gateway::open("cluster.toml", {.on_verdicts = tally}).value();
 //   const SensorId relay = gateway->declare({spec}).value().front();
@@ -116,6 +116,10 @@ struct GatewayOptions {
   // for. Among 3 million, the latter starts in milliseconds and not seconds. Whole, since a program
   // may look any sensor up. See journal/clients-that-hold-a-part.md.
   CatalogUse catalog = CatalogUse::whole;
+
+  // Whether `adopt` takes retired sensors, so as to carry out their moves. Off, since it could
+  // then write them too.
+  bool adopts_retired = false;
 };
 
 struct GatewayStatus {

@@ -67,12 +67,12 @@ struct ReadOptions {
   bool counts = false;
 
   // Channels to add, each as "NAME = EXPRESSION", such as "I0 = abs(zero(Ia, Ib, Ic))". A sensor
-  // gets those that it has the channels for. docs/derived.md has the language.
+  // gets those that it has the channels for. docs/using/derived.md has the language.
   std::vector<std::string> derive;
 
   // Only the sensors that are in these classes at the read's instant, or at its span's end. With
   // none, all of them. Another class is waited for only if it may have records that the read needs;
-  // see docs/classes.md.
+  // see docs/using/classes.md.
   std::vector<std::string> classes;
 
   // The first that matches renames a channel, for `channels`, expressions and the answer alike.
@@ -104,6 +104,15 @@ struct ReadOptions {
   // it on for a span that crosses such a loss. It has no gain in speed; see
   // journal/lost-as-a-gap.md.
   bool allow_lost = false;
+
+  // A device that changes its channels goes on in a new sensor, such as `North~2`. This selects all
+  // the sensors of each device that the filter matches, and gives them the name of the first. Off,
+  // since the read then waits for every group. Turn it on for a span that crosses such a change. It
+  // has no gain in speed; see journal/signals-that-last.md.
+  bool follow_devices = false;
+
+  // Leaves out the aliases that are stored with channels. See `freezeframe/channel_notes.h`.
+  bool own_names = false;
 
   bool is_with_late() const { return with_late || revision; }
 };

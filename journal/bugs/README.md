@@ -172,6 +172,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A lost receipt kept newcomers out, and a restore counted as a shortening](a-lost-receipt-kept-newcomers-out.md)
 - [A lost sensor came back with only one of its groups](a-lost-sensor-came-back-in-one-group.md)
 - [A lower `max_skew` closed a sound writer's stream](a-lower-max-skew-closed-a-stream.md)
+- [A mark of doubt could be overwritten](a-mark-of-doubt-could-be-overwritten.md)
 - [A member that copied a hold fetched nothing](a-copy-stopped-all-fetching.md)
 - [A mender read back its own write](a-mender-read-back-its-own-write.md)
 - [A mount that hung kept a node from stopping](a-hung-mount-held-the-node.md)
@@ -207,6 +208,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A passing disk error stranded a group that had a dead node](passing-disk-error-strands-a-group.md)
 - [A past picture of a class showed the older of two records](a-past-picture-of-a-class-was-older.md)
 - [A past window gave no notice of a new late record](console-late-notice.md)
+- [A pattern was `lost` at instants before the lost sensor's first record](a-pattern-was-lost-before-its-sensor.md)
 - [A phasor followed the clock's correction](a-phasor-followed-the-correction.md)
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
 - [A pin had two owners](a-pin-had-two-owners.md)
@@ -271,6 +273,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A replica that was paused within a turn read its messages by a stale clock](a-paused-replica-read-by-a-stale-clock.md)
 - [A replica went on writing to deleted files](a-replica-wrote-to-deleted-files.md)
 - [A restart beside a second slot split a sensor](a-restart-beside-a-second-slot-split-a-sensor.md)
+- [A restart beside a stuck group lost a healthy group's frames](a-restart-beside-a-stuck-group.md)
 - [A restart dropped samples that waited for their second](a-restart-dropped-samples-that-awaited-their-second.md)
 - [A restart forgot what was evicted](a-restart-forgot-what-was-evicted.md)
 - [A restart judged a `future` frame again](a-restart-judged-a-future-frame-again.md)
@@ -699,3 +702,12 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A step back of the machines stalled pictures](a-step-back-of-the-machines-stalled-pictures.md)
 - [A newcomer never got its history](a-newcomer-never-got-its-history.md)
 - [A capture's samples behind a queue](a-captures-samples-behind-a-queue.md)
+- [A kill lost the mark of a fast clock](a-kill-lost-the-mark-of-a-fast-clock.md)
+- [A slow configuration vouched for later values](a-slow-configuration-vouched-for-later-values.md)
+- [A feed gave no notice of doubts](a-feed-gave-no-notice-of-doubts.md)
+- [Copies of the marker's rules had drifted](copies-of-the-markers-rules-had-drifted.md)
+- [An alias emptied a feed](an-alias-emptied-a-feed.md)
+- [The quality of a device that returned](quality-of-a-device-that-returned.md)
+- [A tier's outage outlasted itself on a restarted replica](a-tiers-outage-outlasted-a-restart.md)
+- [A backlog of rewriting asked a side stream for one block at a time](a-backlog-asked-for-one-block-at-a-time.md)
+- [Gaps were joined by chance](gaps-were-joined-by-chance.md)

@@ -14,5 +14,7 @@
 
 **Cost.** One row in memory for each publisher of each file.
 
-**What is left.** Parts that are given to separate commands, or to an amendment, or that share no publisher. Nothing then shows that they are of one network, since an archive does not keep a file's publishers or their lifetimes. So an import into an archive names each publisher that only one side has: see `test_a_relay_that_falls_silent_between_two_imports_is_named`. An amendment names none, since the live dataset's own gap stays listed.
+**Separate commands.** An archive notes the file that each sensor's rows came from, which shows that two captures are of one network. It has no lifetimes and cannot be read yet, so no row can be made. The relay's last state gets the tag `in_doubt`, which a rerun may set again. See `test_its_last_state_is_in_doubt`.
+
+**What is left.** Parts that are given to an amendment, or that share no sensor. Nothing then shows that they are of one network. So an import into an archive names each publisher that only one side has: see `test_a_relay_that_falls_silent_between_two_imports_is_named`. An amendment names none, since the live dataset's own gap stays listed.
 We also worked out keeping each relay's last row and lifetime in a tag of the open archive. The next command replaces that tag before it writes, so if it is interrupted, its rerun cannot make the same row again, and the archive could never be finished. It would not help parts that come in reverse order either.

@@ -1,6 +1,6 @@
 # What an overload still does
 
-The benchmark's checker found each of these, and none is mended. Most runs shared a virtual machine with compilers, and its host took up to a third of the cores' time.
+The benchmark's checker found each of these, and only the missed read-backs are mended. Most runs shared a virtual machine with compilers, and its host took up to a third of the cores' time.
 
 **A backlog with chains needs quick messages.** A sensor's effects wait in turn, and each link takes six messages. Once the cores are full, each takes tens of milliseconds, and the backlog is saved no faster than it came.
 `CatchingUp.ABacklogWithChainsShrinksOnAFullMachine` shows that, and is expected to fail. `long-run.toml --groups 15` on ten cores passed 90 s while the host was quiet, and collapsed within a minute in three runs while it was busy.
@@ -16,7 +16,7 @@ On nine slow cores, with [the longer grace mended](a-backlog-lost-its-longer-gra
 A dead gateway with chains made on-time records late in 3 of 5 runs of 0.4.0.
 
 **`overload.toml` misses read-backs.** Ranges have the least priority, and took 3 to 4 s, under a retention of 1 s. Those that we traced were refused as `expired` or `unavailable`.
-With a retention of 50 s and a smaller burst, none was missed, and no record was lost or wrong.
+With a retention of 50 s and a smaller burst, none was missed, and no record was lost or wrong. [The checker now holds those records](../catching-up.md#missed-read-backs).
 
 **A pair can leave a late record with no verdict.** The verdict waits until no earlier entry can be logged, which takes a grace if the other is cut off. If its gateway is killed meanwhile, the successor stands by, finds the key, and drops
 the record as a standby may. The checker excuses only the last 200 ms, so drawn scenario 6200 fails.

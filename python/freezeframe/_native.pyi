@@ -49,6 +49,7 @@ class ReadOptions:
     ) -> None: ...
     def with_aliases(self, texts: list[str]) -> ReadOptions: ...
     def allowing_lost(self, allows: bool) -> ReadOptions: ...
+    def naming(self, follow_devices: bool, own_names: bool) -> ReadOptions: ...
     def of_classes(self, classes: list[str]) -> ReadOptions: ...
     def with_sensors(self, sensors: npt.NDArray[Any]) -> ReadOptions: ...
     @property
@@ -99,6 +100,16 @@ def check_start(
 ) -> None: ...
 
 
+def spell_out(
+    codes: npt.NDArray[Any], starts: npt.NDArray[Any], texts: bytes
+) -> tuple[Buffer, Buffer]: ...
+
+
+def spell_out_large(
+    codes: npt.NDArray[Any], starts: npt.NDArray[Any], texts: bytes
+) -> tuple[Buffer, Buffer]: ...
+
+
 def read_matrix(
     reader: Reader, start: int, end: int, rate: float, options: ReadOptions
 ) -> tuple[Buffer, list[str], list[str], Buffer, int]: ...
@@ -137,6 +148,10 @@ class Reader:
         self, start: int, end: int, condition: str, options: ReadOptions
     ) -> tuple[Buffer, list[list[str]]]: ...
     def gaps(self, start: int, end: int, options: ReadOptions) -> tuple[Buffer, Dataset]: ...
+
+    def quality(
+        self, start: int, end: int, step: int | None, by: str, options: ReadOptions
+    ) -> tuple[str, list[str], list[str], Buffer]: ...
 
     def sensors_with_gaps(
         self, start: int, end: int, options: ReadOptions
@@ -213,7 +228,10 @@ class ChangeFeed:
         self, reader: Reader, start: int | None, cursor: str, to: int | None, follow: bool,
         with_late: bool, partition: str, options: ReadOptions
     ) -> None: ...
-    def next(self, taken: list[tuple[Records, Dataset, Buffer, str, int]]) -> None: ...
+
+    def next(
+        self, reader: Reader, taken: list[tuple[Records, Dataset, Buffer, str, int, str]]
+    ) -> None: ...
 
 
 class DoubtsInSeries:
@@ -233,6 +251,11 @@ def notices_of_picture(
 def lost_notice_of_pictures(
     reader: Reader, start: int, end: int, step: int, options: ReadOptions
 ) -> str: ...
+
+
+def notices_beside_quality(
+    reader: Reader, start: int, end: int, options: ReadOptions
+) -> list[str]: ...
 
 
 def notices_beside_gaps(

@@ -10,6 +10,8 @@ from . import _native
 from .catalog import as_array
 from .columns import RecordColumns
 from .forks import OfThisProcess
+from .notices import warn_of
+from .reads import Source
 from .table import Table
 
 
@@ -34,10 +36,12 @@ class Batch(Table):
 class Changes:
     """Gives each batch in turn. After an exception it goes on with the same one."""
 
-    def __init__(self, feed: _native.ChangeFeed, long: bool) -> None:
+    def __init__(self, source: Source, feed: _native.ChangeFeed, long: bool) -> None:
+        self._source = source
         self._feed = OfThisProcess(feed)
         self._long = long
-        self._taken: list[tuple[_native.Records, _native.Dataset, _native.Buffer, str, int]] = []
+        self._taken: list[
+            tuple[_native.Records, _native.Dataset, _native.Buffer, str, int, str]] = []
         self._lock = threading.Lock()
 
     def __iter__(self) -> Changes:
@@ -47,9 +51,12 @@ class Changes:
         feed = self._feed.get()
         with self._lock:
             if not self._taken:
-                feed.next(self._taken)
+                feed.next(self._source.reader, self._taken)
             if not self._taken:
                 raise StopIteration
-            batch = Batch(*self._taken[0], self._long)
+            records, dataset, sensors, cursor, through, doubts = self._taken[0]
+            batch = Batch(records, dataset, sensors, cursor, through, self._long)
+            if self._source.warns:
+                warn_of([doubts])
             self._taken = []
             return batch

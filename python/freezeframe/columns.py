@@ -33,11 +33,20 @@ def _rows_in(range_buffers: Buffers) -> int:
 class RecordColumns:
     def __init__(self, native: _native.RecordTable, categorical: bool) -> None:
         self.native = native
-        self._categorical = categorical
+        self._zeros = np.zeros(0, "u4")  # For every chunk that has none of its own.
         self._specs = native.columns()
-        self._labels = {name: np.array(native.labels(place), object)
+        self._labels = {name: Labels(self._zeros, np.array(native.labels(place), object),
+                                     categorical)
                         for place, (name, kind, _) in enumerate(self._specs) if kind == "label"}
         self.units = {name: unit for name, _, unit in self._specs}
+
+    def _shared_zeros(self, rows: int) -> Array:
+        zeros = self._zeros
+        if len(zeros) < rows:
+            zeros = np.zeros(rows, "u4")
+            zeros.flags.writeable = False
+            self._zeros = zeros
+        return zeros[:rows]
 
     def of(self, buffers: Buffers, writable: bool = False) -> dict[str, Column]:
         """Writable ones are for one conversion, which may then take them without a copy."""
@@ -47,10 +56,10 @@ class RecordColumns:
                 columns[name] = columns["stamp"]
                 continue
             stored = {"label": "i4", "text": "u4"}.get(kind, kind)
-            values = (np.zeros(_rows_in(buffers), stored) if data is None
+            values = (self._shared_zeros(_rows_in(buffers)).view(stored) if data is None
                       else as_array(data, stored))
             if kind == "label":
-                columns[name] = Labels(values, self._labels[name], self._categorical)
+                columns[name] = self._labels[name].with_codes(values)
                 continue
             if kind == "text":
                 values = _texts(values, as_array(texts, np.uint8).tobytes())

@@ -5,13 +5,13 @@ from __future__ import annotations
 import contextlib
 import os
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Union
 
 import numpy as np
 import numpy.typing as npt
 
-from . import stored_nan
+from . import _native, stored_nan
 
 if TYPE_CHECKING:
     import pandas
@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 
 Array = npt.NDArray[Any]
 Path = Union[str, "os.PathLike[str]"]
+
+_SPELT_ROWS_MIN = 1000  # With fewer, Arrow's own `take` is as quick.
 
 
 @dataclass(frozen=True)
@@ -28,9 +30,20 @@ class Labels:
     codes: Array
     names: Array
     categorical: bool = False  # The names are distinct, and pandas and Arrow keep the codes.
+    _in_arrow: list[pyarrow.Array] = field(default_factory=list)  # The chunks of a range share it.
 
     def __len__(self) -> int:
         return len(self.codes)
+
+    def with_codes(self, codes: Array) -> Labels:
+        return Labels(codes, self.names, self.categorical, self._in_arrow)
+
+    def arrow_names(self) -> pyarrow.Array:
+        import pyarrow
+
+        if not self._in_arrow:
+            self._in_arrow.append(pyarrow.array(self.names, pyarrow.string()))
+        return self._in_arrow[0]
 
 
 @dataclass(frozen=True)
@@ -64,6 +77,20 @@ def _for_numpy(column: Column) -> Array:
     return _decoded(column)
 
 
+def _arrow_texts(column: Labels, large: bool) -> pyarrow.Array:
+    import pyarrow
+
+    kind = pyarrow.large_string() if large else pyarrow.string()
+    names = column.arrow_names()
+    if len(column) < _SPELT_ROWS_MIN or names.null_count > 0:
+        return names.cast(kind).take(column.codes)
+    _, starts, texts = names.buffers()
+    spell_out = _native.spell_out_large if large else _native.spell_out
+    parts = spell_out(np.ascontiguousarray(column.codes, "i4"),
+                      np.frombuffer(starts, "i4", len(names) + 1), bytes(texts))
+    return pyarrow.Array.from_buffers(kind, len(column), [None, *map(pyarrow.py_buffer, parts)])
+
+
 def _for_pandas(column: Column, copy: bool) -> Any:
     import pandas
 
@@ -73,6 +100,8 @@ def _for_pandas(column: Column, copy: bool) -> Any:
         if len(column.names) > len(column):
             return _for_numpy(column)
         names = pandas.Index(column.names)
+        if getattr(names.dtype, "storage", None) == "pyarrow":
+            return pandas.array(_arrow_texts(column, large=True), names.dtype)
         return _for_numpy(column) if names.dtype == object else names.array.take(column.codes)
     values, mask = (column.values, column.missing) if isinstance(column, Sparse) else (column, None)
     if values.dtype.kind in "SVO":
@@ -96,11 +125,11 @@ def _for_arrow(column: Column, may_have_nat: bool) -> pyarrow.Array:
 
     if isinstance(column, Labels):
         if column.categorical:
-            return pyarrow.DictionaryArray.from_arrays(
-                column.codes, pyarrow.array(column.names, pyarrow.string()), safe=False)
+            return pyarrow.DictionaryArray.from_arrays(column.codes, column.arrow_names(),
+                                                       safe=False)
         if len(column.names) > len(column):
             return pyarrow.array(_for_numpy(column), pyarrow.string())
-        return pyarrow.array(column.names, pyarrow.string()).take(column.codes)
+        return _arrow_texts(column, large=False)
     values, mask = (column.values, column.missing) if isinstance(column, Sparse) else (column, None)
     if values.dtype.kind in "SO":
         return pyarrow.array(_decoded(values), pyarrow.string(), mask=mask)

@@ -255,10 +255,12 @@ class Writer:
         self._follow_catalog()
         last = self._last_rows
         if last is None or last[0] != names:
-            self._take_on(names, values, waits)
-            dtypes = {self._sensors[name][1] for name in set(names)}
+            distinct = dict.fromkeys(names)
+            self._take_on(distinct, values, waits)
+            dtypes = {self._sensors[name][1] for name in distinct}
             if len(dtypes) > 1:
                 raise Invalid("the sensors of one call must all have the same channels")
-            ids = np.array([self._sensors[name][0] for name in names], np.uint32)
+            id_of = {name: self._sensors[name][0] for name in distinct}
+            ids = np.fromiter(map(id_of.__getitem__, names), np.uint32, len(names))
             last = self._last_rows = (list(names), ids, dtypes.pop())
         return last[1], last[2]

@@ -1,6 +1,7 @@
 #include "freezeframe/changes.h"
 
 #include "binding.h"
+#include "frontend/change_output.h"
 
 namespace freezeframe::python {
 namespace {
@@ -21,13 +22,14 @@ std::unique_ptr<ChangeFeed> open_feed(Reader& reader, std::optional<std::int64_t
 
 // Adds the batch, unless there is no more. A result that was returned would be lost if a signal's
 // handler raised before it was assigned.
-void next_batch(ChangeFeed& feed, py::list taken) {
+void next_batch(ChangeFeed& feed, const Reader& reader, py::list taken) {
   std::optional<ChangeBatch> batch = without_gil([&] { return feed.next(); });
   if (!batch) return;
+  const std::string doubts = doubts_in(*batch, reader).text();
   taken.append(py::make_tuple(std::make_shared<Records>(std::move(batch->records)),
                               std::const_pointer_cast<Dataset>(batch->catalog.dataset),
                               Buffer::of(std::move(batch->catalog.sensors)), batch->cursor,
-                              nanos(batch->through)));
+                              nanos(batch->through), doubts));
 }
 
 }  // namespace

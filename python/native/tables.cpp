@@ -4,6 +4,7 @@
 #include "client/matrix.h"
 #include "freezeframe/grid.h"
 #include "runtime/clock.h"
+#include "spelling.h"
 #include "tables/range_rows.h"
 #include "text/channel_columns.h"
 
@@ -167,6 +168,8 @@ void bind_tables(py::module_& module) {
              return buffers_of(table, {.records = records, .at = instant(at)});
            })
       .def("read_range", read_range);
+  module.def("spell_out", spell_out<std::int32_t>);
+  module.def("spell_out_large", spell_out<std::int64_t>);
   module.def("read_matrix", matrix_of);
   module.def("read_rejected", read_rejected);
 }

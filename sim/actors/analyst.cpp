@@ -64,6 +64,13 @@ Analyst::Analyst(Cluster& cluster, Process& process, const Workload& workload, D
   reader_.gatherer().update([&](reads::Placement& placement) {
     learn_rosters(placement);
     workload.place_sensors(placement);
+    // A group need not be removed for this: it is enough that no more sensors begin there.
+    const Dataset* dataset = workload.dated_classes();
+    if (dataset == nullptr || seed_ / 128 % 2 == 0) return;
+    std::map<GroupId, std::uint64_t> resting;
+    for (const GroupId group : std::span(dataset->groups).subspan(1))
+      resting[group] = std::ranges::count(dataset->sensors, group, &Sensor::home);
+    placement.resting().set(std::move(resting));
   });
 }
 

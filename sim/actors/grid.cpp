@@ -27,6 +27,9 @@ constexpr Duration tracking_error = 1ms;
 // A script's devices may fall silent then, for long enough that it lets go of them.
 constexpr Instant idle_from = start_of_run + 30ms;
 
+// How often a device whose gateways give devices up falls silent, for some or all of them.
+constexpr Duration silence_every = 250ms;
+
 bool may_have_expired(Cluster& cluster, Instant first, Instant last) {
   constexpr Duration clock_offset_max = 10ms;
   const Instant from = std::max(first, start_of_run - 1000h) - clock_offset_max;
@@ -173,6 +176,11 @@ void Grid::add_site(SiteKind kind) {
   published_.reset();
   const bool lone =
       !options.slot.empty() && !options.standby && !dataset().archive && kind == SiteKind::drawn;
+  std::optional<Duration> give_up_after;
+  if (!options.slot.empty() && !dataset().archive && kind == SiteKind::drawn &&
+      random_.one_in(options.standby ? 2 : 4)) {
+    give_up_after = random_.between(25ms, 60ms);
+  }
   sites_.emplace_back(cluster_, samples_,
                       Substation::Setup{.sensors = sensors,
                                         .options = options,
@@ -180,7 +188,8 @@ void Grid::add_site(SiteKind kind) {
                                         .catalog = [this] { return catalog(); },
                                         .has_former_run = lone && random_.one_in(4),
                                         .spool_decays = !replays && random_.one_in(4),
-                                        .starts_later = kind == SiteKind::newcomer});
+                                        .starts_later = kind == SiteKind::newcomer,
+                                        .give_up_after = give_up_after});
 }
 
 // A gateway with a slot of its own that hears some of the first site's devices too.
@@ -243,6 +252,20 @@ void Grid::retry_later(const Device& device, Sample& sample) {
   });
 }
 
+Substation::Hearers Grid::draw_hearers(Device& device) {
+  const Substation& site = sites_[device.site];
+  if (site.gives_up() && site.ready() && device.flags != flag::untimed &&
+      random_.one_in(silence_every / device.period)) {
+    device.unheard_until = world_.now() + random_.any_scale(30ms, 480ms);
+    device.heard_by = site.is_pair() ? random_.pick({0, 1, 2}) : 0;
+  }
+  if (world_.now() < device.unheard_until) return device.heard_by;
+  // Its first records take long, so a seal that has not waited for them will have passed them.
+  if (std::exchange(device.unheard_until, beginning_of_time) != beginning_of_time)
+    device.held_until = world_.now() + random_.between(0ms, lateness_);
+  return Substation::everyone;
+}
+
 void Grid::report(Device& device) {
   const bool is_early = std::exchange(
       device.is_early, device.has_fixed_rate && random_.one_in(device.promises_rate ? 1000 : 100));
@@ -253,7 +276,8 @@ void Grid::report(Device& device) {
   const std::uint64_t cause_odds = cause_odds_ * (device.has_fixed_rate ? 30 : 1);
   std::vector<Token> causes = random_.one_in(cause_odds) ? draw_causes() : std::vector<Token>();
   const Key key = next_key(device);
-  if (random_.one_in(mishap_odds_)) return;  // It is lost on its way.
+  const Substation::Hearers hearers = draw_hearers(device);
+  if (random_.one_in(mishap_odds_) || hearers == 0) return;  // It is lost on its way.
   device.last = key;
   const Instant now = world_.now();
   const auto drift =
@@ -277,12 +301,12 @@ void Grid::report(Device& device) {
   sample.heard_by_two = sites_[device.site].is_pair() || device.overheard_by != nullptr;
   sample.causes = std::move(causes);
   sample.taken = now;
-  send(device, sample);
+  send(device, sample, hearers);
   sample.on_time &= !wild && !falls && !(is_early && device.promises_rate);
   if (random_.one_in(2 * mishap_odds_)) retry_later(device, sample);
 }
 
-void Grid::send(Device& device, Sample& sample) {
+void Grid::send(Device& device, Sample& sample, Substation::Hearers hearers) {
   Substation& site = sites_[device.site];
   const Instant now = world_.now();
   if (random_.one_in(30 * mishap_odds_)) device.held_until = now + random_.any_scale(5ms, 300ms);
@@ -290,14 +314,15 @@ void Grid::send(Device& device, Sample& sample) {
   Duration delay =
       std::max(path_delay + (random_.one_in(mishap_odds_) ? random_.any_scale(1ms, 40ms) : jitter),
                std::max(device.held_until, now) - now);
-  const auto deliver = [&](Duration after, Substation::Hearers hearers) {
-    world_.after(after, [&site, hearers, key = sample.key] { site.arrive(key, hearers); });
+  const auto deliver = [&](Duration after, Substation::Hearers to) {
+    world_.after(after, [&site, to, key = sample.key] { site.arrive(key, to); });
   };
   if (random_.one_in(mishap_odds_)) {
     deliver(delay + random_.any_scale(10us, 300ms), Substation::everyone);
   }
   // The paths to the two of a pair may differ.
   sample.first_heard = now + delay;
+  if (hearers != Substation::everyone) return deliver(delay, hearers);
   Substation::Hearers rest = Substation::everyone;
   if (site.is_pair() && random_.one_in(mishap_odds_)) {
     const Substation::Hearers first = random_.pick({1, 2});

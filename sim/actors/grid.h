@@ -41,9 +41,11 @@ class Grid final : public Workload {
     Instant first_arrival = end_of_time;     // At all its site's gateways.
     std::uint64_t spell = 0;                 // Records sent since `spell_from`.
     Instant spell_from = start_of_run;
-    const Sample* measured_by = nullptr;      // The last of the first spell.
-    Instant idles_until = beginning_of_time;  // From soon after the start.
-    Substation* overheard_by = nullptr;       // A gateway with another slot.
+    const Sample* measured_by = nullptr;        // The last of the first spell.
+    Instant idles_until = beginning_of_time;    // From soon after the start.
+    Substation* overheard_by = nullptr;         // A gateway with another slot.
+    Instant unheard_until = beginning_of_time;  // Until then its records reach only these.
+    Substation::Hearers heard_by = 0;
     SensorTime last_time;
     Keys keys = Keys::counted;
     std::uint32_t session = 1;
@@ -56,9 +58,10 @@ class Grid final : public Workload {
   void start_second_slot();
   Device draw_device(std::size_t site);
   Key next_key(Device& device);
+  Substation::Hearers draw_hearers(Device& device);
   void report(Device& device);
   void retry_later(const Device& device, Sample& sample);
-  void send(Device& device, Sample& sample);
+  void send(Device& device, Sample& sample, Substation::Hearers hearers);
   std::vector<Token> draw_causes();
   void watch_gateways();
   void check_stalls(Instant held_until);

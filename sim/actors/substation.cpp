@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "devices/absence.h"
 #include "gateway/gateway_core.h"
 #include "stream/opening.h"
 
@@ -20,6 +21,12 @@ constexpr std::uint64_t impostors_ticket = 1;
 constexpr Duration unspooled = 200ms;
 
 constexpr Duration clock_error_max = 70ms;
+
+// A tracked clock's stamp may be so much before its record was taken.
+constexpr Duration stamp_error_max = 1ms;
+
+// A standby takes a device for silent after 200 ms, but notes only an arrival in each 68.
+constexpr Duration silent_after = 132ms;
 
 // A longer gap between two turns of a gateway is a pause.
 constexpr Duration turn_gap_max = catalog_refresh + 1ms;
@@ -72,6 +79,7 @@ class Substation::Station final : public Machine, public gateway::CallersQueue {
     } else {
       core_.add_source(static_cast<Source&>(*this));
     }
+    for (const SensorId sensor : site.sensors_) site.on_away(index, sensor, false);
     if (core_.has_spool()) core_.on_lost_span_told();
     if (!site.replays_) {
       site.forgive_losses(index, core_.status());
@@ -178,6 +186,29 @@ class Substation::Station final : public Machine, public gateway::CallersQueue {
     std::ranges::copy(std::exchange(kept_, {}), std::back_inserter(arrived_));
   }
 
+  void tell(SensorId sensor, bool is_away, Intake& intake) {
+    if (world_.traces_messages())
+      world_.note("  {} {} {}", process_.name(), is_away ? "gives up" : "awaits", raw(sensor));
+    site_.on_away(index_, sensor, is_away);
+    intake.expect(sensor, {is_away ? std::optional<Duration>(0s) : std::nullopt});
+  }
+
+  void hear(const Sample& sample, Intake& intake) {
+    const SensorId sensor = sample.key.sensor;
+    if (sample.taken - stamp_error_max <= site_.absent_[sensor].for_all_until)
+      site_.samples_.on_lost(sample.key);
+    if ((sample.flags & flag::untimed) == 0 && absences_[sensor].on_heard())
+      tell(sensor, false, intake);
+  }
+
+  void give_up_the_silent(Instant now, Intake& intake) {
+    for (auto& [sensor, absence] : absences_) {
+      const bool was_away = absence.is_away();
+      absence.on_read(now, false, {.silence = *site_.give_up_after_});
+      if (absence.is_away() && !was_away) tell(sensor, true, intake);
+    }
+  }
+
   Progress poll(Instant now, Intake& intake) override {
     if (world_.now() >= caller_wakes_at_) hand_on();
     std::vector<Offer> offers;
@@ -186,6 +217,7 @@ class Substation::Station final : public Machine, public gateway::CallersQueue {
       for (; !arrived_.empty() && offers.size() < offers_at_once; arrived_.pop_front()) {
         const auto& [key, at, impostor] = arrived_.front();
         const Sample& sample = site_.samples_.at(key);
+        if (site_.gives_up()) hear(sample, intake);
         if (const auto heard = site_.unanswered_.find(key);
             heard != site_.unanswered_.end() && !heard->second.offered[index_]) {
           heard->second.offered[index_] = Offered{now, site_.runs_[index_].running};
@@ -201,6 +233,7 @@ class Substation::Station final : public Machine, public gateway::CallersQueue {
       }
       intake.offer(std::exchange(offers, {}));
     }
+    if (arrived_.empty()) give_up_the_silent(now, intake);
     if (arrived_.empty() && std::exchange(has_blocked_, false))
       caller_wakes_at_ = world_.now() + caller_wakes_after;
     Progress progress{.backlog = !arrived_.empty()};
@@ -216,6 +249,7 @@ class Substation::Station final : public Machine, public gateway::CallersQueue {
   gateway::Core core_;
   std::deque<Arrived> arrived_;
   std::deque<Arrived> kept_;
+  std::map<SensorId, devices::Absence> absences_;
   bool has_blocked_ = false;
   Instant caller_wakes_at_ = end_of_time;
   std::vector<std::pair<Key, Duration>> just_offered_;  // With how long each had waited.
@@ -233,6 +267,7 @@ Substation::Substation(Cluster& cluster, Samples& samples, Setup setup)
       replays_(setup.replays),
       spool_decays_(setup.spool_decays),
       may_start_(!setup.starts_later),
+      give_up_after_(setup.give_up_after),
       catalog_(std::move(setup.catalog)),
       outages_({options_.standby ? 2U : 1U, options_.slot.empty(), *options_.grace,
                 options_.unawaited_period, options_.takeover_after, cluster.longest_lateness()}) {
@@ -270,9 +305,10 @@ void Substation::start() {
 void Substation::before_start(std::size_t gateway, Process& process) {
   if (former_) former_->on_successor_started();
   Run& run = runs_.at(gateway);
+  for (auto& [sensor, at] : run.heard_at) at = beginning_of_time;
   Drive& drive = process.drive();
   run.unmarked =
-      !run.stopped_cleanly && drive.troubled() && !drive.open(gateway::Spool::marker_path);
+      !run.stopped_cleanly && drive.troubled() && !drive.open(gateway::MarkerFiles::running);
   if (!spool_decays_ || process.starts() == 1) return;
   cluster_.world().note("{}'s spool is damaged", process.name());
   drive.flip_a_bit(false);
@@ -307,6 +343,7 @@ void Substation::arrive(const Key& key, Hearers hearers) {
   unanswered_.try_emplace(key, Heard{now}).first->second.by |= hearers & (is_pair() ? everyone : 1);
   for (std::size_t index = 0; index < gateways_.size(); ++index) {
     if ((hearers >> index & 1) == 0) continue;
+    if ((samples_.at(key).flags & flag::untimed) == 0) runs_.at(index).heard_at[key.sensor] = now;
     Process* gateway = gateways_[index];
     gateway->post([=] { static_cast<Station*>(gateway->machine())->arrive(key, now); });
   }
@@ -321,6 +358,13 @@ void Substation::arrive_again(const Key& key, bool impostor) {
   for (Process* gateway : gateways_) {
     gateway->post([=] { static_cast<Station*>(gateway->machine())->arrive(key, now, impostor); });
   }
+}
+
+void Substation::on_away(std::size_t gateway, SensorId sensor, bool is_away) {
+  auto& [for_some, for_all_until] = absent_[sensor];
+  for_some = is_away ? for_some | 1U << gateway : for_some & ~(1U << gateway);
+  if (for_some == (is_pair() ? everyone : 1)) for_all_until = end_of_time;
+  if (for_some == 0) for_all_until = std::min(for_all_until, cluster_.world().now());
 }
 
 Instant Substation::own_seal() const {
@@ -355,6 +399,9 @@ Instant Substation::watch(Instant sealed) {
       awaits_caller_until_ =
           outages_.held_until() + cluster_.shortest_lateness() + caller_awaited_for;
     }
+    const auto is_silent = [now](const auto& each) { return now > each.second + silent_after; };
+    if (is_pair() && std::ranges::any_of(runs_.at(index).heard_at, is_silent))
+      outages_.on_device_silent(index, now);
     runs_.at(index).was_paused |= gateway.paused();
     if (gateway.up() && !gateway.paused() && !cluster_.fabric().blocks_what_it_sends(gateway)) {
       runs_.at(index).could_send_at = now;

@@ -23,6 +23,7 @@ class Substation {
     bool has_former_run = false;
     bool spool_decays = false;  // A bit of it may flip between two runs.
     bool starts_later = false;
+    std::optional<Duration> give_up_after;  // As the `gateway` command does with a silent device.
   };
 
   Substation(Cluster& cluster, Samples& samples, Setup setup);
@@ -40,6 +41,7 @@ class Substation {
   Instant watch(Instant sealed);
   Outages& outages() { return outages_; }
   bool is_pair() const { return options_.standby; }
+  bool gives_up() const { return give_up_after_.has_value(); }
 
   // Whether on-time records are protected: a gateway has had all its streams open.
   bool ready() const { return ready_; }
@@ -72,8 +74,16 @@ class Substation {
     bool spool_lagged = false;       // Ever. Then a kill may lose more than the last moments.
     std::uint64_t counted_lost = 0;  // As unreadable, with all earlier ones.
     std::vector<Fabric::BlockId> blocks;
+    std::map<SensorId, Instant> heard_at;  // Of those that time their records.
   };
 
+  // P10 is not owed to a sensor that returns after all the gateways had it away at one moment.
+  struct Absent {
+    Hearers for_some = 0;
+    Instant for_all_until = beginning_of_time;  // The end of time, until each has heard it again.
+  };
+
+  void on_away(std::size_t gateway, SensorId sensor, bool is_away);
   Instant own_seal() const;
   CatalogPtr catalog_to_start_with();
   void before_start(std::size_t gateway, Process& process);
@@ -87,6 +97,8 @@ class Substation {
   bool replays_;
   bool spool_decays_;
   bool may_start_;
+  std::optional<Duration> give_up_after_;
+  std::map<SensorId, Absent> absent_;
   Instant reads_slowly_until_ = beginning_of_time;
   Instant unheld_at_ = start_of_run;
   Instant awaits_caller_until_ = beginning_of_time;

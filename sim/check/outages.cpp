@@ -72,10 +72,19 @@ bool Outages::has_sound_partner(std::size_t gateway, Instant since) const {
 
 // The partner cannot tell a death from a pause, after which P10 demands that those are saved.
 bool Outages::may_have_what_its_partner_lacks(std::size_t gateway) const {
+  if (lacked_a_device_at_.at(1 - gateway) > spans_.at(gateway).back().sealed) return true;
   const std::vector<Span>& spans = spans_.at(1 - gateway);
   const Instant started = spans.empty() ? start_of_run : spans.back().until;
   return spans_.at(gateway).back().sealed <= started + reopening &&
          own_seal_ < started + site_.lateness + sources_start + margin;
+}
+
+// That also prolongs its wait for a partner that died, and whose stream it has yet to take over.
+void Outages::on_device_silent(std::size_t gateway, Instant now) {
+  lacked_a_device_at_.at(gateway) = now;
+  const Span& partner = unbroken_.at(1 - gateway);
+  if (partner.dead && own_seal_ <= partner.until)
+    held_until_ = std::max(held_until_, std::min(now, partner.from + site_.grace));
 }
 
 void Outages::on_directory_away(std::size_t gateway, Instant now, Instant until) {

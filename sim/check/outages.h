@@ -2,6 +2,7 @@
 // rejection of an on-time record (P10), or a frontier that stands still (P12).
 #pragma once
 
+#include <array>
 #include <functional>
 #include <vector>
 
@@ -60,6 +61,9 @@ class Outages {
   // It has started with an old catalogue, and may lack a sensor's group until then.
   void on_directory_away(std::size_t gateway, Instant now, Instant until);
 
+  // It has not heard one of its devices for long, which its partner may.
+  void on_device_silent(std::size_t gateway, Instant now);
+
   // A standby does not stand by in a group that its sensors have left, where a stream may be open.
   void on_move() { has_moves_ = true; }
 
@@ -90,6 +94,7 @@ class Outages {
   Instant own_seal_ = beginning_of_time;
   Instant storage_failed_at_ = beginning_of_time;
   Instant held_until_ = beginning_of_time;
+  std::array<Instant, 2> lacked_a_device_at_{beginning_of_time, beginning_of_time};
   std::vector<std::vector<Span>> spans_;  // For each gateway.
   std::vector<Span> unbroken_;            // Its latest time out without a break.
 };

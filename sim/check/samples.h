@@ -63,7 +63,7 @@ class Samples {
   // What a gateway tells its caller.
   void on_verdict(const Record& record, Verdict verdict, bool of_impostor, Instant now);
 
-  // It died with its gateway, so a copy that comes later is not on time.
+  // It died with its gateway, or its sensor was given up, so a copy that comes is not on time.
   void on_lost(const Key& key) { samples_.at(key).outages = nullptr; }
 
   // In a group that the sensor has been in, its stream has just ended, or it has none.

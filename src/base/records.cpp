@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/columns.h"
+#include "base/prefetch_ahead.h"
 
 namespace freezeframe {
 namespace {
@@ -16,6 +17,21 @@ void extend(std::vector<T>& column, std::size_t count, Make make) {
   column.resize(column.size() + count);
   T* __restrict added = column.data() + column.size() - count;
   for (std::size_t i = 0; i < count; ++i) added[i] = make(i);
+}
+
+// A scan's window is larger than the cache. Each sensor's rows are taken in turn from it, but there
+// are too many sensors for the processor to follow.
+constexpr std::size_t cached_rows_max = 1 << 15;
+
+template <class T>
+void gather(const std::vector<T>& from, std::span<const std::uint32_t> rows, std::vector<T>& to) {
+  const T* const source = from.data();
+  if (from.size() <= cached_rows_max)
+    return extend(to, rows.size(), [=](std::size_t i) { return source[rows[i]]; });
+  extend(to, rows.size(), [=](std::size_t i) {
+    prefetch_ahead(source + rows[i]);
+    return source[rows[i]];
+  });
 }
 
 auto intern_all(Records& into, const Records& from) {
@@ -39,6 +55,7 @@ void append_alike(Records& into, const Records& from, std::span<const std::uint3
   const bool is_small = size >= chunk && size <= 8 * chunk;
   for (const std::uint32_t row : rows) {
     const std::uint8_t* values = source + row * size;
+    prefetch_ahead(values, 2 * size);
     for (std::size_t done = 0; is_small && done < size; done += chunk) {
       const std::size_t at = std::min(done, size - chunk);
       std::memcpy(next + at, values + at, chunk);
@@ -110,10 +127,7 @@ void Records::append(const Records& from, std::size_t first, std::size_t last) {
 
 void Records::append(const Records& from, std::span<const std::uint32_t> rows) {
   if (rows.empty()) return;
-  for_each_plain_column([&](auto column) {
-    extend(this->*column, rows.size(),
-           [source = (from.*column).data(), rows](std::size_t i) { return source[rows[i]]; });
-  });
+  for_each_plain_column([&](auto column) { gather(from.*column, rows, this->*column); });
   const auto indexes = intern_all(*this, from);
   if (indexes.size() == 1) return append_alike(*this, from, rows, indexes[0]);
 

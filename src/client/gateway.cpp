@@ -137,6 +137,9 @@ class Gateway::Impl {
 
   Result<> start(const std::string& metrics_address) {
     TRY(thread_.start(metrics_address));
+    thread_.call([this](Core& core, Now /*now*/) {
+      core.doubts()->set_keeper([this] { on_catalog_needed({}); });
+    });
     if (is_script_) {
       thread_.call([](Core& core, Now /*now*/) { core.watch_names(); });
       pass_on_catalog();
@@ -356,10 +359,17 @@ class Gateway::Impl {
 
   // Of the gateway's clock, unless a source has taken them.
   void tell_of_doubts() {
-    const auto found = thread_.call([](Core& core, Now /*now*/) { return core.take_doubts(); });
     const std::lock_guard lock(doubts_mutex_);
-    doubts_.insert(doubts_.end(), found.begin(), found.end());
+    thread_.call([this](Core& core, Now /*now*/) {
+      if (core.doubts() != nullptr)
+        std::ranges::copy(core.doubts()->take(), std::back_inserter(doubts_));
+    });
+    if (doubts_.empty()) return;
     gateway::tell_of_doubts(*admin_, dataset_, doubts_);
+    if (!doubts_.empty()) return;
+    thread_.call([](Core& core, Now /*now*/) {
+      if (core.doubts() != nullptr) core.doubts()->on_kept();
+    });
   }
 
   // A report that is lost is made up for by the next, so only the last waits for a slow directory.

@@ -19,6 +19,7 @@ class Carriers final : public Interposer {
 
   // Some groups then change connections, which may reorder their messages as any network may.
   void add(std::unique_ptr<EventLoop> loop);
+  bool empty() const { return carriers_.empty(); }
 
   void send(Peer to, const Message& message) override;
   void on_message(Peer from, Message&& message, Now now) override {

@@ -24,8 +24,9 @@ void tell_of_doubts(Admin& admin, const std::string& dataset, std::vector<ClockD
   specs.reserve(lacking.size());
   for (auto& [sensor, spec] : lacking) specs.push_back(std::move(spec));
   if (specs.empty()) return;
-  if (const auto told = admin.register_sensors(dataset, specs, 0, known); !told)
-    log_event(Level::warning, "sensor_not_updated", {{"why", told.error().message}});
+  const auto told = admin.register_sensors(dataset, specs, 0, known);
+  if (told) return doubts.clear();
+  log_event(Level::warning, "sensor_not_updated", {{"why", told.error().message}});
 }
 
 void keep_doubts(const Dataset& dataset, std::vector<SensorSpec>& specs) {

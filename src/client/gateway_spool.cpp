@@ -7,9 +7,9 @@
 #include <charconv>
 #include <mutex>
 
+#include "base/fail.h"
 #include "formats/characters.h"
 #include "gateway/spool/marker.h"
-#include "gateway/spool/spool.h"
 #include "runtime/clock.h"
 #include "runtime/files/data_folder.h"
 #include "runtime/files/whole_file.h"
@@ -72,19 +72,16 @@ std::string renumbered(const std::string& name, std::uint64_t serial) {
   return fmt::format("{}{}", serial, name.substr(name.find('-')));
 }
 
-// In the order of their removal.
-constexpr std::array marker_names{Spool::witness_path, Spool::marker_path,
-                                  Spool::stopped_marker_path};
-
-void remove_markers_in(const fs::path& folder) {
-  for (const char* name : marker_names) ::unlink((folder / name).c_str());
+Result<> remove_markers_in(const fs::path& folder) {
+  return MarkerFiles(*TRY(open_disk(folder))).remove();
 }
 
 bool has_leftovers(const fs::path& folder) {
   std::error_code error;
   const auto has = [&](const char* name) { return fs::exists(folder / name, error); };
   return fs::exists(folder, error) &&
-         (std::ranges::any_of(marker_names, has) || !record_files_in(folder).empty());
+         (has(MarkerFiles::running) || has(MarkerFiles::stopped) || has(MarkerFiles::witness) ||
+          !record_files_in(folder).empty());
 }
 
 // What the markers of ended runs say.
@@ -96,25 +93,19 @@ struct Account {
 
 // False if the folder has none, and should have none.
 Result<bool> add_markers(Account& account, const fs::path& folder) {
-  std::error_code error;
-  std::optional<Marker> latest;
-  for (const bool killed : {false, true}) {
-    const fs::path path = folder / (killed ? Spool::marker_path : Spool::stopped_marker_path);
-    if (!fs::exists(path, error) && !error) continue;
-    const Marker& marker =
-        latest.emplace(decode_marker(formats::as_bytes(TRY(read_whole_file(path))), real_now()));
-    const auto size_of = [&](const std::string& name) -> std::uint64_t {
-      const std::uint64_t size = fs::file_size(folder / name, error);
-      return error ? 0 : size;
-    };
-    if (killed) account.killed = marker;
-    account.lost_from = std::min(account.lost_from, marker.lost_from(killed, size_of));
-    for (const ListedFile& file : marker.files.value_or(std::vector<ListedFile>()))
-      account.heard_after[folder / file.name] = file.heard_after;
-  }
-  const bool witnessed = fs::exists(folder / Spool::witness_path, error);
-  if (witnessed && !is_whole(latest)) account.lost_from = any_time;
-  return latest || witnessed;
+  const std::unique_ptr<Disk> disk = read_only_disk(folder);
+  const LastMarkers last = MarkerFiles(*disk).read(TRY(disk->list("")), real_now());
+  TRY(last.read);
+  const auto size_of = [&](const std::string& name) -> std::uint64_t {
+    std::error_code error;
+    const std::uint64_t size = fs::file_size(folder / name, error);
+    return error ? 0 : size;
+  };
+  if (last.killed) account.killed = last.killed;
+  account.lost_from = std::min(account.lost_from, last.lost_from(size_of));
+  for (const ListedFile& file : last.files())
+    account.heard_after[folder / file.name] = file.heard_after;
+  return last.any();
 }
 
 Result<> put_marker(const Account& account, const fs::path& folder) {
@@ -126,7 +117,7 @@ Result<> put_marker(const Account& account, const fs::path& folder) {
     if (!error && path.parent_path() == folder)
       statement.files.push_back({path.filename(), size, heard_after});
   }
-  return replace_whole_file(folder / (owes ? Spool::marker_path : Spool::stopped_marker_path),
+  return replace_whole_file(folder / (owes ? MarkerFiles::running : MarkerFiles::stopped),
                             formats::as_text(encode_marker(statement.safe_through, statement)),
                             Secrecy::owner_only);
 }
@@ -138,7 +129,7 @@ Result<> move_spool(const fs::path& from, const fs::path& to) {
   if (marked) {
     TRY(add_markers(account, to));
     TRY(put_marker(account, to));
-    remove_markers_in(from);
+    TRY(remove_markers_in(from));
   }
   const auto present = record_files_in(to);
   std::uint64_t serial = present.empty() ? 0 : present.rbegin()->first + 1;
@@ -157,10 +148,10 @@ Result<EndedSpool> read_ended_spool(const fs::path& folder, Descriptor lock) {
   Account account;
   TRY(add_markers(account, folder));
   if (account.lost_from == end_of_time) {
-    remove_markers_in(folder);
+    TRY(remove_markers_in(folder));
   } else {
     TRY(put_marker({account.lost_from}, folder));
-    ::unlink((folder / Spool::stopped_marker_path).c_str());
+    ::unlink((folder / MarkerFiles::stopped).c_str());
   }
   EndedSpool ended{folder, std::move(lock), {}, std::move(account.killed), account.lost_from};
   for (const auto& [serial, name] : record_files_in(folder)) ended.files.push_back(name);
@@ -255,7 +246,7 @@ std::string spool_stem(const GatewayOptions& options, std::string_view cluster) 
   return stem_of(options.spool, cluster, options.dataset, options.slot);
 }
 
-void EndedSpool::remove_markers() const { remove_markers_in(folder); }
+void EndedSpool::remove_markers() const { std::ignore = remove_markers_in(folder); }
 
 void log_spool_failure(const Error& error) {
   log_event(Level::error, "spool_failed", {{"why", error.message}});

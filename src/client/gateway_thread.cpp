@@ -10,6 +10,9 @@
 namespace freezeframe::gateway {
 namespace {
 
+// No node has this id, so no message ends a sleep until it is heard.
+constexpr NodeId nobody{UINT32_MAX};
+
 std::string describe(const GatewayStatus::Span& span) {
   return fmt::format("from {} to {}", format_instant(span.from), format_instant(span.to));
 }
@@ -180,7 +183,12 @@ Uptime CoreThread::on_turn(Now /*at_start*/) {
     if (source->descriptor() >= 0)
       std::ignore = watch(*source, !core_.full() && !core_.lets_gather(*source));
   }
-  return waiters_.empty() ? next : std::min(next, serve_waiters(now));
+  if (!waiters_.empty()) return std::min(next, serve_waiters(now));
+  // A source's descriptor must wake the loop, and a carrier wakes it anyway.
+  const std::optional<Uptime> acks_due =
+      core_.let_acks_gather(watched_.empty() && carriers_.empty() ? next : now.steady);
+  if (acks_due) loop_->sleep_until_heard(nobody);
+  return acks_due.value_or(next);
 }
 
 Result<> CoreThread::watch(const Source& source, bool wanted) {

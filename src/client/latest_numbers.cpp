@@ -56,6 +56,12 @@ Result<> LatestNumbers::add_sensor(const Sensor& sensor, const Sensor* stored) {
   for (const Channel& channel : sensor.schema->channels) {
     if (is_bytes(channel.field.type)) continue;
     found = std::ranges::find(found, schema.channels.end(), channel.name, &Channel::name);
+    if (found == schema.channels.end() && stored != nullptr) {
+      // It was selected by its own name, and has its stored alias among all the channels.
+      const std::vector<Channel>& own = stored->schema->channels;
+      const auto named = std::ranges::find(own, channel.name, &Channel::name);
+      if (named != own.end()) found = schema.channels.begin() + (named - own.begin());
+    }
     if (found == schema.channels.end()) return reads::not_as_stored(sensor.id);
     const std::size_t place = found - schema.channels.begin();
     Column column{&channel, offset_in(schema.layout, place), channel.field.type};
@@ -70,13 +76,12 @@ Result<> LatestNumbers::add_sensor(const Sensor& sensor, const Sensor* stored) {
   return {};
 }
 
-Result<std::size_t> LatestNumbers::place_of(const Record& record) const {
+Result<std::size_t> LatestNumbers::place_of(SensorId sensor, const Layout& layout) const {
   const std::vector<SensorId>& sensors = *options_.sensors;
-  const SensorId sensor = record.key.sensor;
   const auto found = std::ranges::lower_bound(sensors, sensor);
   if (found == sensors.end() || *found != sensor) return reads::not_as_stored(sensor);
   const std::size_t place = found - sensors.begin();
-  if (*tracks_[place].layout != *record.layout) return reads::not_as_stored(sensor);
+  if (*tracks_[place].layout != layout) return reads::not_as_stored(sensor);
   return place;
 }
 

@@ -42,6 +42,9 @@ class LatestNumbers {
   const std::vector<Track>& tracks() const { return tracks_; }  // By sensor.
   const std::vector<Column>& columns() const { return columns_; }
 
+  // Of the sensor's track. Fails unless that is the layout of its records.
+  Result<std::size_t> place_of(SensorId sensor, const Layout& layout) const;
+
   void forget_values();
 
   // Takes each sensor's records in order. Around each, it calls `before(track, stamp)` and
@@ -52,7 +55,7 @@ class LatestNumbers {
     for (std::size_t row = 0; row < records.size(); ++row) {
       if (row == 0 || records.sensor[row] != records.sensor[row - 1] ||
           records.layout[row] != records.layout[row - 1]) {
-        place = TRY(place_of(records[row]));
+        place = TRY(place_of(records.sensor[row], records.layouts[records.layout[row]]));
       }
       before(place, records.stamp[row]);
       Track& track = tracks_[place];
@@ -70,7 +73,6 @@ class LatestNumbers {
 
  private:
   Result<> add_sensor(const Sensor& sensor, const Sensor* stored);
-  Result<std::size_t> place_of(const Record& record) const;
 
   ReadOptions options_;
   reads::DatasetPtr chosen_;  // The tracks and columns point into this,

@@ -17,6 +17,22 @@ std::vector<SensorId> sensors_of(std::span<const Silence> silences) {
   return {sensors.begin(), sensors.end()};
 }
 
+// Drops each silence for which `drops(silence, stamp)` holds. That is the stamp of its sensor's
+// last record in the picture at `at`, or `beginning_of_time`.
+Result<> drop_by_picture(DatasetReads& reads, Instant at, const ReadOptions& options,
+                         std::vector<Silence>& silences,
+                         const std::function<bool(const Silence&, Instant)>& drops) {
+  auto answer = launch<Picture>([&](auto done) { reads.read_at(at, options, true, done); });
+  const Picture picture = TRY(answer.get());
+  const Records& last = *picture.records;
+  std::erase_if(silences, [&](const Silence& silence) {
+    const auto row = std::ranges::lower_bound(last.sensor, silence.sensor);
+    const bool has_one = row != last.sensor.end() && *row == silence.sensor;
+    return drops(silence, has_one ? last.stamp[row - last.sensor.begin()] : beginning_of_time);
+  });
+  return {};
+}
+
 // Asks for the silences again as of a later instant, for as long as one may end before records
 // that it has. Gives the last instant that it read.
 Result<Instant> settle(DatasetReads& reads, const Dataset& dataset, Instant from, Instant to,
@@ -142,14 +158,8 @@ Result<> end_at_records(DatasetReads& reads, Instant from, Instant to, ReadOptio
                         Uptime deadline, std::vector<Silence>& silences) {
   if (std::ranges::any_of(silences, [&](const Silence& each) { return each.from < from; })) {
     options.sensors = sensors_of(silences);
-    auto answer = launch<Picture>([&](auto done) { reads.read_at(from, options, true, done); });
-    const Picture picture = TRY(answer.get());
-    const Records& last = *picture.records;
-    std::erase_if(silences, [&](const Silence& silence) {
-      const auto row = std::ranges::lower_bound(last.sensor, silence.sensor);
-      return row != last.sensor.end() && *row == silence.sensor &&
-             last.stamp[row - last.sensor.begin()] > silence.from;
-    });
+    TRY(drop_by_picture(reads, from, options, silences,
+                        [](const Silence& silence, Instant last) { return last > silence.from; }));
   }
   const auto span_of = [&](const Silence& silence) {
     return std::pair(std::max(silence.from, from), std::min(silence.to, to));
@@ -186,16 +196,10 @@ Result<> drop_last_of_retired(DatasetReads& reads, const Dataset& dataset, Insta
   options.sensors = sensors_of(silences);
   std::erase_if(*options.sensors, std::not_fn(is_retired));
   if (options.sensors->empty()) return {};
-  auto answer = launch<Picture>([&](auto done) { reads.read_at(to, options, true, done); });
-  const Picture picture = TRY(answer.get());
-  const Records& last = *picture.records;
-  std::erase_if(silences, [&](const Silence& silence) {
-    const auto row = std::ranges::lower_bound(last.sensor, silence.sensor);
+  return drop_by_picture(reads, to, options, silences, [&](const Silence& silence, Instant last) {
     return is_retired(silence.sensor) && silence.kind != Silence::Kind::ended_by_record &&
-           (row == last.sensor.end() || *row != silence.sensor ||
-            last.stamp[row - last.sensor.begin()] <= silence.to);
+           last <= silence.to;
   });
-  return {};
 }
 
 }  // namespace freezeframe::reads

@@ -253,6 +253,8 @@ bool Device::take_left(const Link::Sender& former, const std::deque<c37::HeldFra
 
 void Device::on_confirmed(Instant arrival) {
   scales.confirm(config, router_.retimed(link.asked_before(arrival)));
+  // The answer to an earlier request says nothing of the last values.
+  if (link.awaits_an_answer()) judgements_at_parting_ = scales.judgements();
 }
 
 // `frame` is the first that is read by the present configuration.

@@ -54,7 +54,8 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   void ask_last();
   bool awaits_last_answer() const { return parting_ == Parting::asked && !has_last_answer(); }
   bool has_last_answer() const {
-    return parting_ != Parting::no && scales.judgements() > judgements_at_parting_;
+    return parting_ != Parting::no && scales.judgements() > judgements_at_parting_ &&
+           !link.awaits_an_answer();
   }
 
   // Lets go of it, and doubts the values that no answer has vouched for. Unless it is `for_good`,

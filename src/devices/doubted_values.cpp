@@ -30,6 +30,10 @@ void DoubtedValues::collect() {
   });
 }
 
+void DoubtedValues::note_collected_kept() {
+  feed_.visit([](Feed::State& state) { state.has_unkept_doubts = !state.clock_doubts.empty(); });
+}
+
 Result<> DoubtedValues::store() {
   const std::lock_guard lock(mutex_);
   collect();
@@ -41,6 +45,7 @@ Result<> DoubtedValues::store() {
     if (pending_.empty() || path != paths_.back()) fs::remove(path, error);
   }
   changed_ = false;
+  note_collected_kept();
   return {};
 }
 
@@ -84,6 +89,7 @@ std::vector<SensorSpec> DoubtedValues::lacking_in(const Dataset& dataset, bool i
       pending_.push_back(std::move(each));
     }
   }
+  if (pending_.empty()) note_collected_kept();  // The disk may be failing.
   std::vector<SensorSpec> all;
   all.reserve(specs.size());
   for (auto& [sensor, spec] : specs) all.push_back(std::move(spec));

@@ -1,6 +1,6 @@
 // The spans in which a device's frames may have been read by the wrong scale, or have wrong times.
 // They are kept on disk until the catalogue has them, from where readers are told.
-// docs/stored-formats.md has the format.
+// docs/internals/stored-formats.md has the format.
 #pragma once
 
 #include <filesystem>
@@ -37,6 +37,7 @@ class DoubtedValues {
   };
 
   void collect();
+  void note_collected_kept();
   bool awaits_a_sensor(const PmuFacts& pmu);
 
   Feed& feed_;

@@ -2,25 +2,19 @@
 
 #include "base/codec.h"
 #include "devices/timing.h"
-#include "formats/characters.h"
-#include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
 
 namespace freezeframe::devices {
 
-std::optional<EntryFile> EntryFile::take_up(const std::filesystem::path& path, Now now,
-                                            const Take& take) {
-  std::optional<RunFile> locked = RunFile::take_up(path);
-  if (!locked) return std::nullopt;
-  const Result<std::string> text = read_whole_file(path, SIZE_MAX);
-  if (!text) {
-    log_event(Level::error, "spool_failed", {{"why", text.error().message}});
-    return std::nullopt;
-  }
-  EntryFile file(path.parent_path(), {});
-  file.file_ = std::move(*locked);
-  file.written_ = file.synced_ = text->size();
-  for (codec::Reader reader(formats::as_bytes(*text)); !reader.at_end();) {
+Result<EntryFile> EntryFile::take_up(Disk& disk, const std::string& name, Now now,
+                                     const Take& take) {
+  const std::shared_ptr<File> opened = TRY(disk.open(name));
+  Bytes bytes(TRY(opened->size()));
+  bytes.resize(TRY(opened->read(0, bytes)));
+  EntryFile file(disk, {});
+  file.name_ = name;
+  file.written_ = file.synced_ = bytes.size();
+  for (codec::Reader reader(bytes); !reader.at_end();) {
     const std::size_t left = reader.left();
     const auto sum = reader.next<std::uint64_t>();
     const ByteSpan entry = reader.take(reader.next<std::uint32_t>());
@@ -31,10 +25,10 @@ std::optional<EntryFile> EntryFile::take_up(const std::filesystem::path& path, N
     }
     log_event(
         Level::warning, "waiting_records_lost",
-        {{"file", path}, {"why", fmt::format("its last {} bytes are torn or damaged", left)}});
+        {{"file", name}, {"why", fmt::format("its last {} bytes are torn or damaged", left)}});
     file.damaged_ = true;
     // Its first records may have waited long for it, as on a full disk.
-    file.note_arrival(file.file_.made_at() - timing::handed_over_after, now);
+    file.note_arrival(made_at(name) - timing::handed_over_after, now);
     break;
   }
   return file;
@@ -56,19 +50,22 @@ void EntryFile::add(ByteSpan entry, Instant first_arrival, Now now) {
 
 Result<> EntryFile::write() {
   if (unwritten_.empty()) return {};
-  if (!file_.descriptor) file_ = TRY(RunFile::create(folder_, extension_));
-  while (!unwritten_.empty()) {
-    const ssize_t written = ::write(file_.descriptor.get(), unwritten_.data(), unwritten_.size());
-    if (written < 0) return fail_errno("write", file_.path.string());
-    unwritten_.erase(unwritten_.begin(), unwritten_.begin() + written);
-    written_ += written;
+  if (!file_) {
+    if (name_.empty()) name_ = new_stem().append(kind_);
+    std::shared_ptr<File> made = TRY(disk_->create(name_));
+    TRY(disk_->sync_folder(""));
+    file_ = std::move(made);
   }
-  if (::fdatasync(file_.descriptor.get()) != 0) {
-    torn_ = true;
-    return fail_errno("sync", file_.path.string());
-  }
-  synced_ = written_;
-  return {};
+  TRY(file_->write(written_, unwritten_));
+  written_ += std::exchange(unwritten_, {}).size();
+  Result<> synced = file_->sync();
+  torn_ = torn_ || !synced;
+  if (synced) synced_ = written_;
+  return synced;
+}
+
+void EntryFile::remove() {
+  if (!name_.empty()) std::ignore = disk_->remove(name_);
 }
 
 Instant EntryFile::heard_after(Now now) const {
@@ -78,7 +75,7 @@ Instant EntryFile::heard_after(Now now) const {
 }
 
 void EntryFile::list_in(gateway::Statement& statement, Now now) const {
-  if (synced_ > 0) statement.files.push_back({file_.path.filename(), synced_, heard_after(now)});
+  if (synced_ > 0) statement.files.push_back({name_, synced_, heard_after(now)});
 }
 
 }  // namespace freezeframe::devices

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "devices/run_file.h"
+#include "devices/run_disk.h"
 #include "gateway/spool/marker.h"
 
 namespace freezeframe::devices {
@@ -11,14 +11,12 @@ namespace freezeframe::devices {
 class EntryFile {
  public:
   // It is made at its first write.
-  EntryFile(std::filesystem::path folder, std::string_view extension)
-      : folder_(std::move(folder)), extension_(extension) {}
+  EntryFile(Disk& disk, std::string_view kind) : disk_(&disk), kind_(kind) {}
 
-  // One that an ended run left, unless it is in use or cannot be read. `take` is given each entry,
-  // and answers when the first of its records arrived; or nothing, if it makes no sense.
+  // Reads a file that an ended run left. `take` is given each entry, and answers when the first of
+  // its records arrived; or nothing, if it makes no sense.
   using Take = std::function<std::optional<Instant>(ByteSpan entry)>;
-  static std::optional<EntryFile> take_up(const std::filesystem::path& path, Now now,
-                                          const Take& take);
+  static Result<EntryFile> take_up(Disk& disk, const std::string& name, Now now, const Take& take);
 
   // Whether that reading had to end early.
   bool damaged() const { return damaged_; }
@@ -37,14 +35,15 @@ class EntryFile {
   void list_in(gateway::Statement& statement, Now now) const;
   Instant heard_after(Now now) const;
 
-  void remove() { file_.remove(); }
+  void remove();
 
  private:
   void note_arrival(Instant arrival, Now now);
 
-  std::filesystem::path folder_;
-  std::string_view extension_;
-  RunFile file_;
+  Disk* disk_;
+  std::string_view kind_;  // How its name ends.
+  std::string name_;
+  std::shared_ptr<File> file_;  // Once its name is durable.
   Bytes unwritten_;
   std::uint64_t written_ = 0;
   std::uint64_t synced_ = 0;

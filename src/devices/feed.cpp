@@ -103,7 +103,13 @@ void Feed::on_clock(bool is_confirmed) {
 void Feed::on_doubts(std::span<const gateway::ClockDoubt> doubts) {
   const std::lock_guard lock(mutex_);
   state_.clock_doubts.insert(state_.clock_doubts.end(), doubts.begin(), doubts.end());
+  state_.has_unkept_doubts = state_.has_unkept_doubts || !doubts.empty();
   state_.router.note_news();
+}
+
+bool Feed::has_kept_doubts() {
+  const std::lock_guard lock(mutex_);
+  return !state_.has_unkept_doubts;
 }
 
 // P10. Records that have waited for their sensor take many turns to offer, and may still be saved.

@@ -35,6 +35,7 @@ class Feed : public gateway::ClockedSource {
     Bus bus;
     std::vector<std::unique_ptr<Device>> devices;
     std::vector<gateway::ClockDoubt> clock_doubts;  // Until they are collected.
+    bool has_unkept_doubts = false;                 // Some are not on disk, nor in the catalogue.
     RouteLosses inherited;                          // Of records that an earlier run left waiting.
     std::uint64_t undescribed = 0;  // Frames that it left, of devices that are no longer listed.
     Duration lateness{};            // The dataset's, once it is known.
@@ -52,6 +53,7 @@ class Feed : public gateway::ClockedSource {
   Progress poll(Instant now, Intake& intake) override;
   void on_clock(bool is_confirmed) override;
   void on_doubts(std::span<const gateway::ClockDoubt> doubts) override;
+  bool has_kept_doubts() override;
 
   // In place of `poll`, while there is no gateway: reads what has arrived, and lets it wait.
   void listen();

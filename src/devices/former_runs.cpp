@@ -100,7 +100,7 @@ bool FormerRuns::was_killed_elsewhere() const {
   return std::ranges::any_of(former_, [this](const Run& run) {
     const fs::path folder = gateway::spool_stem(run.options(), run.cluster) + "-0";
     std::error_code error;
-    return run.cluster != own_.cluster && fs::exists(folder / gateway::Spool::marker_path, error);
+    return run.cluster != own_.cluster && fs::exists(folder / gateway::MarkerFiles::running, error);
   });
 }
 

@@ -1,7 +1,6 @@
 #include "devices/held_files.h"
 
 #include "base/codec.h"
-#include "devices/held_entries.h"
 #include "devices/timing.h"
 #include "formats/characters.h"
 #include "runtime/files/whole_file.h"
@@ -29,20 +28,17 @@ std::map<std::string, StoredSender> read_configurations(const std::vector<fs::pa
 
 }  // namespace
 
-HeldFiles::HeldFiles(const std::vector<fs::path>& folders, Feed& feed)
-    : folder_(folders.back()), feed_(feed), run_(wall_now().time_since_epoch().count()) {
-  const ArrivalClock clock = feed_.clock();
-  const Now now = clock.gateways_now();
-  HeldRemains read;
-  for (const fs::path& path : RunFile::all_in(folders, extension)) {
-    std::optional<EntryFile> file =
-        EntryFile::take_up(path, now, [&](ByteSpan entry) { return read.add(entry, clock); });
-    read.end_file();
-    if (!file) continue;
-    if (file->damaged()) lost_from_ = std::min(lost_from_, file->heard_after(now));
-    inherited_.push_back(std::move(*file));
-  }
-  std::map<std::string, HeldRemains::OfDevice> remains = read.take();
+HeldFiles::HeldFiles(Disk& disk, fs::path folder, Feed& feed)
+    : disk_(disk),
+      folder_(std::move(folder)),
+      feed_(feed),
+      run_(wall_now().time_since_epoch().count()) {}
+
+void HeldFiles::resume(const std::vector<fs::path>& folders,
+                       std::map<std::string, HeldRemains::OfDevice> remains,
+                       std::vector<EntryFile> files) {
+  inherited_ = std::move(files);
+  const Now now = feed_.both_clocks();
   std::map<std::string, StoredSender> senders = read_configurations(folders);
   feed_.visit([&](Feed::State& state) {
     for (const auto& device : state.devices) {
@@ -97,7 +93,7 @@ void HeldFiles::note_configuration(const Device& device, Progress& progress) {
 // A new one repeats what is settled, so that an older may go while a yet older stays.
 HeldFiles::Segment& HeldFiles::segment() {
   if (segments_.empty() || segments_.back().file.size() >= segment_size_max) {
-    segments_.push_back({{folder_, extension}});
+    segments_.push_back({{disk_, kind}});
     for (std::size_t device = 0; device < progress_.size(); ++device) {
       progress_[device].described.reset();
       if (segments_.size() > 1 && progress_[device].settled > 0) add_settled(device);

@@ -1,5 +1,5 @@
 // Keeps on disk the frames that wait for a configuration, and each device's last configuration. The
-// next run holds those frames again. docs/stored-formats.md has the format.
+// next run holds those frames again. docs/internals/stored-formats.md has the format.
 #pragma once
 
 #include <deque>
@@ -7,24 +7,26 @@
 
 #include "devices/entry_file.h"
 #include "devices/feed.h"
+#include "devices/held_entries.h"
 
 namespace freezeframe::devices {
 
 class HeldFiles {
  public:
-  static constexpr std::string_view extension = ".held";
+  static constexpr std::string_view kind = "held";
 
   // For each device, how many of its frames no longer wait.
   using Counts = std::vector<std::uint64_t>;
 
-  // Gives the devices of `feed` what runs that have ended left in `folders`. It writes in the last.
-  HeldFiles(const std::vector<std::filesystem::path>& folders, Feed& feed);
+  // `folder` is for the configurations.
+  HeldFiles(Disk& disk, std::filesystem::path folder, Feed& feed);
+
+  // Gives the devices the frames that ended runs left in `files`, and their last configurations.
+  void resume(const std::vector<std::filesystem::path>& folders,
+              std::map<std::string, HeldRemains::OfDevice> remains, std::vector<EntryFile> files);
 
   // Counts and logs the frames that were kept of a device which is no longer listed.
   static void give_up(Feed::State& state, const std::string& label, std::uint64_t count);
-
-  // Damage to those files may have lost what was heard from this on. If not, `end_of_time`.
-  Instant lost_from() const { return lost_from_; }
 
   // Writes and syncs the frames of each device whose first has waited this long.
   Result<> store(Duration waited);
@@ -63,6 +65,7 @@ class HeldFiles {
   Result<> store_configurations();
   bool is_spent(const Segment& segment) const;
 
+  Disk& disk_;
   std::filesystem::path folder_;
   Feed& feed_;
   std::uint64_t run_;
@@ -70,7 +73,6 @@ class HeldFiles {
   std::vector<Progress> progress_;
   std::vector<EntryFile> inherited_;
   std::deque<Segment> segments_;
-  Instant lost_from_ = end_of_time;
   bool stored_ = false;  // The last `store` succeeded.
   bool configurations_changed_ = false;
 };

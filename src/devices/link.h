@@ -84,10 +84,10 @@ class Link {
   // For the listener. A device that is announcing a change may answer with the configuration that
   // is to come, so it is not asked until the announcement ends.
   void note_announcement(bool is_under_way) { is_announcing_ = is_under_way; }
-  // For the listener. A configuration that came then may have been made as early as its request.
-  Instant asked_before(Instant arrival) {
-    return std::min(arrival, std::exchange(rechecked_at_, end_of_time));
-  }
+  // For the listener. A configuration that came then may have been made as early as the oldest
+  // request that has had no answer.
+  Instant asked_before(Instant arrival);
+  bool awaits_an_answer() const { return !rechecked_at_.empty(); }
   bool rested() const { return resting_; }
   void wake();
 
@@ -208,6 +208,7 @@ class Link {
   void ask_for_config(bool checks);
   void ask(Uptime now);
   void recheck_config(Uptime now);
+  void send_recheck(Uptime now);
   void note_break(Uptime since);
   void send(c37::CommandCode code);
   void count_kernel_drops();
@@ -269,8 +270,8 @@ class Link {
   LinkLosses losses_;
 
   // The requests for the configuration of a device that gives no sign of a change.
-  Uptime recheck_from_;                 // The last, or when its data last began.
-  Instant rechecked_at_ = end_of_time;  // The last, until a configuration comes.
+  Uptime recheck_from_;               // The last, or when its data last began.
+  std::deque<Instant> rechecked_at_;  // Each, until a configuration comes for it.
   std::uint64_t rechecks_ = 0;
   Uptime disturbable_until_ = long_ago;  // After the last, unless it has broken off since.
   int disturbances_ = 0;                 // In a row.

@@ -1,80 +1,61 @@
 #include "devices/run_marker.h"
 
-#include <fcntl.h>
+#include <set>
 
-#include "devices/entry_file.h"
-#include "formats/characters.h"
-#include "runtime/files/whole_file.h"
+#include "client/gateway_spool.h"
 
 namespace freezeframe::devices {
 namespace {
 
-namespace fs = std::filesystem;
+using gateway::MarkerFiles;
 
-constexpr std::string_view running_extension = ".running";
-constexpr std::string_view stopped_extension = ".stopped";
-
-// As the spool's: an empty file that is made after its marker, and removed before it.
-constexpr std::string_view witness_extension = ".witness";
-
-fs::path beside(fs::path path, std::string_view kind) { return path.replace_extension(kind); }
-
-bool is_there(const fs::path& path) {
-  std::error_code error;
-  return fs::exists(path, error);
-}
-
-// In this order, no run that starts or ends meanwhile seems to have lost its marker.
-bool lacks_its_marker(const fs::path& witness) {
-  return !is_there(beside(witness, running_extension)) &&
-         !is_there(beside(witness, stopped_extension)) && is_there(witness);
-}
-
-void remove_marker(RunFile& marker) {
-  if (!marker.descriptor) return;
-  if (::unlink(beside(marker.path, witness_extension).c_str()) == 0)
-    std::ignore = sync_names_in(marker.path.parent_path());
-  marker.remove();
-}
-
-std::uint64_t size_in(const std::vector<fs::path>& folders, const std::string& name) {
-  for (const fs::path& folder : folders) {
-    std::error_code error;
-    if (const std::uint64_t size = fs::file_size(folder / name, error); !error) return size;
-  }
-  return 0;
+std::vector<std::string> names_on(Disk& disk) {
+  return disk.list("").value_or(std::vector<std::string>());
 }
 
 }  // namespace
 
-RunMarker::RunMarker(const std::vector<fs::path>& folders, Now now)
-    : folder_(folders.back()), opened_(now) {
-  take_up_ended(folders);
-}
-
-void RunMarker::take_up_ended(const std::vector<fs::path>& folders) {
-  for (const std::string_view kind : {running_extension, stopped_extension}) {
-    for (const fs::path& path : RunFile::all_in(folders, kind)) take_up(path, folders);
+// A run holds its marker, so its witness stands for it only if it has left none.
+void RunMarker::take_up_markers() {
+  const std::vector<std::string> names = names_on(disk_);
+  std::set<std::string> stems;
+  for (const char* kind : {MarkerFiles::running, MarkerFiles::stopped, MarkerFiles::witness}) {
+    for (const std::string& name : names) {
+      const std::string stem = name.substr(0, name.rfind('.') + 1);
+      if (name == stem + kind && stems.insert(stem).second && disk_.take(name))
+        take_up_marker(stem);
+    }
   }
-  for (const fs::path& path : RunFile::all_in(folders, witness_extension)) {
-    if (lacks_its_marker(path)) take_up(path, folders);  // As a marker that is empty.
+}
+
+void RunMarker::take_up_marker(const std::string& stem) {
+  const MarkerFiles files(disk_, stem);
+  gateway::LastMarkers last = files.read(names_on(disk_), opened_);
+  if (last.killed && !last.killed->safe_through) last.killed->safe_through = made_at(stem);
+  add_to_lost_span(last.lost_from([this](const std::string& name) {
+    const Result<std::shared_ptr<File>> file = disk_.open(name);
+    return file ? (*file)->size().value_or(0) : 0;
+  }));
+  if (last.read) inherited_.push_back(files);
+}
+
+std::vector<EntryFile> RunMarker::take_up_files(std::string_view kind, Now now,
+                                                const EntryFile::Take& take,
+                                                const std::function<void()>& on_end) {
+  std::vector<EntryFile> files;
+  for (const std::string& name : names_on(disk_)) {
+    if (name.substr(name.rfind('.') + 1) != kind || !disk_.take(name)) continue;
+    Result<EntryFile> file = EntryFile::take_up(disk_, name, now, take);
+    if (!file) {
+      gateway::log_spool_failure(file.error());
+      continue;
+    }
+    on_end();
+    if (file->damaged()) add_to_lost_span(file->heard_after(now));
+    files.push_back(std::move(*file));
   }
+  return files;
 }
-
-void RunMarker::take_up(const fs::path& path, const std::vector<fs::path>& folders) {
-  std::optional<RunFile> file = RunFile::take_up(path);
-  if (!file || !seen_.insert(path).second) return;
-  const std::string bytes = read_whole_file(path).value_or("");
-  gateway::Marker marker = gateway::decode_marker(formats::as_bytes(bytes), opened_);
-  if (!gateway::is_whole(marker) && is_there(beside(path, witness_extension)))
-    add_to_lost_span(gateway::any_time);
-  marker.safe_through = marker.safe_through.value_or(file->made_at());
-  const auto size_of = [&](const std::string& name) { return size_in(folders, name); };
-  add_to_lost_span(marker.lost_from(path.extension() == running_extension, size_of));
-  inherited_.push_back(std::move(*file));
-}
-
-void RunMarker::add_to_lost_span(Instant from) { lost_from_ = std::min(lost_from_, from); }
 
 std::optional<Instant> RunMarker::lost_from(Now now) const {
   if (lost_from_ == end_of_time) return std::nullopt;
@@ -82,40 +63,19 @@ std::optional<Instant> RunMarker::lost_from(Now now) const {
   return lost_from_ + std::min(step, 0ns);
 }
 
-// A change needs no sync, since an older statement only makes the span longer.
 Result<> RunMarker::state(gateway::Statement statement, Now now) {
-  written_ = false;
-  if (!own_.descriptor) own_ = TRY(RunFile::create(folder_, running_extension));
   statement.safe_through = std::min(statement.safe_through, lost_from(now).value_or(end_of_time));
-  if (!synced_) began_ = statement.safe_through;
-  const Bytes marker = gateway::encode_marker(began_, statement);
-  const int file = own_.descriptor.get();
-  for (std::size_t from = synced_ ? gateway::marker_changes_from : 0; from < marker.size();) {
-    const ssize_t size =
-        ::pwrite(file, &marker[from], marker.size() - from, static_cast<off_t>(from));
-    if (size < 0) return fail_errno("write", own_.path.string());
-    from += size;
-  }
-  if (!synced_) {
-    if (::fdatasync(file) != 0) return fail_errno("sync", own_.path.string());
-    const fs::path witness = beside(own_.path, witness_extension);
-    if (!Descriptor(::open(witness.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)))
-      return fail_errno("create", witness.string());
-  }
-  synced_ = written_ = true;
-  lists_files_ = !statement.files.empty();
-  for (RunFile& former : std::exchange(inherited_, {})) remove_marker(former);
+  const Instant began = began_.value_or(statement.safe_through);
+  const bool is_whole = std::exchange(stated_, std::nullopt).has_value();
+  TRY(is_whole ? own_.update(began, statement) : own_.put(began, statement));
+  began_ = began;
+  stated_ = std::move(statement);
+  for (const MarkerFiles& former : std::exchange(inherited_, {})) std::ignore = former.remove();
   return {};
 }
 
 void RunMarker::close() {
-  if (lost_from_ != end_of_time || !written_) return;
-  if (!lists_files_) {
-    remove_marker(own_);
-  } else if (::fdatasync(own_.descriptor.get()) == 0) {
-    ::rename(own_.path.c_str(), beside(own_.path, stopped_extension).c_str());
-  }
-  std::ignore = sync_names_in(folder_);
+  if (lost_from_ == end_of_time && began_ && stated_) std::ignore = own_.stop(*began_, *stated_);
 }
 
 }  // namespace freezeframe::devices

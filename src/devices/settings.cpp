@@ -345,10 +345,7 @@ Result<GatewaySettings> parse_settings(std::string_view text, const std::string&
         !added)
       settings.bad_devices.push_back({fmt::format("entry {}", place + 1), added.error().message});
   }
-  std::optional<Duration> usual = TRY(parse_waits(top)).give_up_after;
-  // P10. One of a pair may miss a device that has never stopped, while the other cannot say so.
-  if (!usual && settings.standby) usual = Duration::max();
-  if (usual) {
+  if (const std::optional<Duration> usual = TRY(parse_waits(top)).give_up_after) {
     const auto fill = [&](Waits& waits) {
       waits.give_up_after = waits.give_up_after.value_or(*usual);
     };

@@ -161,6 +161,9 @@ constexpr Duration ask_config3_again_after = 2 * ask_again_after;
 constexpr Duration request_disturbs_within = 2 * ask_again_after;
 constexpr Duration recheck_period_max = 1h;
 
+// A request that has had no answer for this long when the next is sent is taken for lost.
+constexpr Duration request_lost_after = 8s;
+
 constexpr Duration count_drops_every = 1s;
 
 // --- loss_log.cpp

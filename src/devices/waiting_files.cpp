@@ -1,8 +1,5 @@
 #include "devices/waiting_files.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include "base/codec.h"
 #include "devices/sample_entries.h"
 #include "devices/timing.h"
@@ -11,8 +8,8 @@
 namespace freezeframe::devices {
 namespace {
 
-constexpr std::string_view extension = ".waiting";
-constexpr std::string_view samples_extension = ".samples";
+constexpr std::string_view records_kind = "waiting";
+constexpr std::string_view samples_kind = "samples";
 
 // It is stored, so new fields go at the end.
 struct Entry {
@@ -89,26 +86,44 @@ Instant earliest_arrival(const Route& route, std::size_t from) {
                                    : end_of_time;
 }
 
-bool is_in_use(const std::filesystem::path& path) {
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  return file ? ::flock(file.get(), LOCK_SH | LOCK_NB) != 0 : errno == ENOENT;
+void add_routes(Feed::State& state, std::map<std::uint32_t, Entry> routes) {
+  for (auto& [number, entry] : routes) {
+    if (!entry.pmu) continue;
+    const RoutePtr route =
+        state.router.add_route(std::move(*entry.pmu), state.inherited, std::move(entry.records));
+    route->current = false;
+    if (entry.hearsay.empty()) continue;
+    route->hearsay = {Reading::at(entry.hearsay.data()),
+                      Bytes(entry.hearsay.begin() + Reading::stored_size, entry.hearsay.end()),
+                      true};
+  }
+  state.router.put_ended_first();
+}
+
+bool is_unused(const std::filesystem::path& file) {
+  const std::string name = file.filename();
+  const std::string kind = name.substr(name.rfind('.') + 1);
+  return (kind == records_kind || kind == samples_kind || kind == HeldFiles::kind) &&
+         !is_in_use(file);
 }
 
 }  // namespace
 
-WaitingFiles::WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed,
+WaitingFiles::WaitingFiles(std::shared_ptr<RunDisk> disk,
+                           const std::vector<std::filesystem::path>& folders, Feed& feed,
                            RunTrace* trace)
-    : folders_(folders),
-      folder_(folders.back()),
+    : disk_(std::move(disk)),
       feed_(feed),
       trace_(trace),
       stated_(statement_of(feed.now(), feed.both_clocks(), false)),
-      marker_(folders, feed.both_clocks()),
+      marker_(*disk_, feed.both_clocks()),
       losses_(feed.clock().now()),
-      held_(folders, feed),
-      own_(folder_, extension),
-      samples_(folder_, samples_extension) {
-  marker_.add_to_lost_span(held_.lost_from());
+      held_(*disk_, folders.back(), feed),
+      own_(*disk_, records_kind),
+      samples_(*disk_, samples_kind) {
+  HeldRemains read;
+  std::vector<EntryFile> files = take_up_held(read);
+  held_.resume(folders, read.take(), std::move(files));
   if (trace_ != nullptr) marker_.add_to_lost_span(trace_->unmarked_from());
   take_up_files();
   feed_.visit([this](Feed::State& state) { losses_.look(state); });
@@ -137,11 +152,8 @@ std::vector<std::filesystem::path> WaitingFiles::unused_folders(
   std::vector<std::filesystem::path> folders;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(spool, error)) {
-    const auto has_unused = [&](std::string_view kind) {
-      return !std::ranges::all_of(RunFile::all_in({entry.path()}, kind), is_in_use);
-    };
-    if (has_unused(extension) || has_unused(samples_extension) || has_unused(HeldFiles::extension))
-      folders.push_back(entry);
+    const std::filesystem::directory_iterator files(entry, error);
+    if (std::any_of(begin(files), end(files), is_unused)) folders.push_back(entry);
   }
   return folders;
 }
@@ -153,72 +165,46 @@ void WaitingFiles::take_up_ended_runs() {
   const std::lock_guard lock(marker_mutex_);
   const Now now = real_now();
   const std::optional<Instant> before = marker_.lost_from(now);
-  marker_.take_up_ended(folders_);
+  marker_.take_up_markers();
   take_up_files();
-  take_up_held();
+  HeldRemains read;
+  inherit(take_up_held(read));
+  left_frames_.merge(read.take());
   read_left_frames();
   if (marker_.lost_from(now) != before) span_given_at_ = never;
 }
 
 void WaitingFiles::take_up_files() {
-  for (const auto& path : RunFile::all_in(folders_, extension)) take_up_records(path);
-  for (const auto& path : RunFile::all_in(folders_, samples_extension)) take_up_samples(path);
-}
-
-bool WaitingFiles::take_up(const std::filesystem::path& path, const EntryFile::Take& take) {
-  if (unreadable_.contains(path) || is_in_use(path)) return false;
-  const Now now = feed_.both_clocks();
-  std::optional<EntryFile> file = EntryFile::take_up(path, now, take);
-  if (!file) {
-    if (!is_in_use(path)) unreadable_.insert(path);
-    return false;
-  }
-  if (file->damaged()) marker_.add_to_lost_span(file->heard_after(now));
-  inherited_.push_back(std::move(*file));
-  ++entries_;
-  return true;
-}
-
-void WaitingFiles::take_up_records(const std::filesystem::path& path) {
   const ArrivalClock clock = feed_.clock();
   std::map<std::uint32_t, Entry> routes;
-  if (!take_up(path, [&](ByteSpan entry) { return read_entry(entry, clock, routes); })) return;
-  correct_other_boots(routes, clock);
-  feed_.visit([&](Feed::State& state) {
-    for (auto& [number, entry] : routes) {
-      if (!entry.pmu) continue;
-      const RoutePtr route =
-          state.router.add_route(std::move(*entry.pmu), state.inherited, std::move(entry.records));
-      route->current = false;
-      if (entry.hearsay.empty()) continue;
-      route->hearsay = {Reading::at(entry.hearsay.data()),
-                        Bytes(entry.hearsay.begin() + Reading::stored_size, entry.hearsay.end()),
-                        true};
-    }
-    state.router.put_ended_first();
-  });
-}
-
-void WaitingFiles::take_up_samples(const std::filesystem::path& path) {
-  const ArrivalClock clock = feed_.clock();
+  const auto read_records = [&](ByteSpan entry) { return read_entry(entry, clock, routes); };
+  inherit(marker_.take_up_files(records_kind, clock.gateways_now(), read_records, [&] {
+    correct_other_boots(routes, clock);
+    feed_.visit([&](Feed::State& state) { add_routes(state, std::exchange(routes, {})); });
+  }));
   std::vector<iec61850::HeldSamples> streams;
-  if (!take_up(path, [&](ByteSpan entry) { return read_sample_entry(entry, clock, streams); }))
-    return;
-  feed_.visit([&](Feed::State& state) {
-    for (const iec61850::HeldSamples& held : streams) {
-      if (!state.bus.inherit(held)) state.undescribed += held.samples.size();
-    }
-  });
+  const auto read_samples = [&](ByteSpan entry) {
+    return read_sample_entry(entry, clock, streams);
+  };
+  inherit(marker_.take_up_files(samples_kind, clock.gateways_now(), read_samples, [&] {
+    feed_.visit([&](Feed::State& state) {
+      for (const iec61850::HeldSamples& held : std::exchange(streams, {})) {
+        if (!state.bus.inherit(held)) state.undescribed += held.samples.size();
+      }
+    });
+  }));
 }
 
-void WaitingFiles::take_up_held() {
+std::vector<EntryFile> WaitingFiles::take_up_held(HeldRemains& read) {
   const ArrivalClock clock = feed_.clock();
-  HeldRemains read;
-  for (const auto& path : RunFile::all_in(folders_, HeldFiles::extension)) {
-    take_up(path, [&](ByteSpan entry) { return read.add(entry, clock); });
-    read.end_file();
-  }
-  left_frames_.merge(read.take());
+  return marker_.take_up_files(
+      HeldFiles::kind, clock.gateways_now(), [&](ByteSpan entry) { return read.add(entry, clock); },
+      [&] { read.end_file(); });
+}
+
+void WaitingFiles::inherit(std::vector<EntryFile> files) {
+  entries_ += files.size();
+  std::ranges::move(files, std::back_inserter(inherited_));
 }
 
 void WaitingFiles::read_left_frames() {
@@ -347,8 +333,8 @@ Result<> WaitingFiles::use_moments() {
     settled = held_.settle(moment->released);
     if (moment->spent_after == entries_ && through > long_ago) {
       spent = std::exchange(inherited_, {});
-      spent.push_back(std::exchange(own_, {folder_, extension}));
-      spent.push_back(std::exchange(samples_, {folder_, samples_extension}));
+      spent.push_back(std::exchange(own_, {*disk_, records_kind}));
+      spent.push_back(std::exchange(samples_, {*disk_, samples_kind}));
       numbers_.clear();
     }
   }

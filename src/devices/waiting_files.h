@@ -1,7 +1,7 @@
 // Keeps on disk the records that wait on a route, as they do while the cluster cannot register
 // their sensor, and the frames that wait for a configuration or a rate. The next run takes them up,
 // and reports the span that a kill may have lost.
-// docs/stored-formats.md has the format.
+// docs/internals/stored-formats.md has the format.
 #pragma once
 
 #include <atomic>
@@ -23,7 +23,12 @@ class WaitingFiles {
  public:
   // Puts on `feed` what runs that have ended left in `folders`. It writes in the last of them.
   WaitingFiles(const std::vector<std::filesystem::path>& folders, Feed& feed,
-               RunTrace* trace = nullptr);
+               RunTrace* trace = nullptr)
+      : WaitingFiles(open_run_disk(folders), folders, feed, trace) {}
+
+  // The same on any disk. Only the devices' last configurations are then in `folders`.
+  WaitingFiles(std::shared_ptr<RunDisk> disk, const std::vector<std::filesystem::path>& folders,
+               Feed& feed, RunTrace* trace);
 
   // The folders within `spool` that have such a file which no gateway has taken up.
   static std::vector<std::filesystem::path> unused_folders(const std::filesystem::path& spool);
@@ -57,10 +62,8 @@ class WaitingFiles {
   };
 
   void take_up_files();
-  bool take_up(const std::filesystem::path& path, const EntryFile::Take& take);
-  void take_up_records(const std::filesystem::path& path);
-  void take_up_samples(const std::filesystem::path& path);
-  void take_up_held();
+  void inherit(std::vector<EntryFile> files);
+  std::vector<EntryFile> take_up_held(HeldRemains& read);
   void read_left_frames();
   void take_up_ended_runs();
   Result<> store_samples(Duration waited);
@@ -69,8 +72,7 @@ class WaitingFiles {
   Result<> use_moments();
   Result<> state();
 
-  std::vector<std::filesystem::path> folders_;
-  std::filesystem::path folder_;
+  std::shared_ptr<RunDisk> disk_;
   Feed& feed_;
   RunTrace* trace_;
   gateway::Statement stated_;  // Less its files.
@@ -80,7 +82,6 @@ class WaitingFiles {
   Uptime span_given_at_ = long_ago;
   LossLog losses_;
   HeldFiles held_;
-  std::set<std::filesystem::path> unreadable_;
   Uptime look_at_ = long_ago;
   std::atomic<Uptime> clock_confirmed_at_ = never;
   std::atomic<Uptime> spool_safe_through_ = long_ago;

@@ -116,7 +116,8 @@ std::optional<FeatureLevel> level_of(std::string_view version) {
   const std::pair<int, int> release = release_in(version);
   if (release < std::pair(0, 8)) return std::nullopt;
   if (release == std::pair(0, 8)) return FeatureLevel::release_0_8;
-  return release == std::pair(0, 9) ? FeatureLevel::release_0_9 : FeatureLevel::release_0_10;
+  if (release == std::pair(0, 9)) return FeatureLevel::release_0_9;
+  return release == std::pair(0, 10) ? FeatureLevel::release_0_10 : FeatureLevel::release_0_11;
 }
 
 FeatureLevel level_reached(const GroupStatus& status) {

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "base/check.h"
 #include "base/fail.h"
 #include "directory/dataset_index.h"
 #include "wire/name_mark.h"
@@ -125,6 +126,21 @@ std::set<GroupId> anchors_of(const Dataset& dataset, const Sensor& sensor) {
   return anchors;
 }
 
+bool began_in_a_removed_group(const Dataset& dataset, const Sensor& sensor) {
+  return dataset.idle_groups.contains(sensor.home()) &&
+         dataset.class_of(sensor.home()) == default_class;
+}
+
+// A read that leaves out the sensor's home group asks one of these.
+std::set<GroupId> stand_ins_for(const Dataset& dataset, const Sensor& sensor) {
+  std::set<GroupId> groups = anchors_of(dataset, sensor);
+  if (!began_in_a_removed_group(dataset, sensor)) return groups;
+  groups.insert(sensor.former_groups.begin(), sensor.former_groups.end());
+  groups.insert(sensor.group);
+  groups.erase(sensor.home());
+  return groups;
+}
+
 // The step in which the group took that version. Release 0.8.0 notes none, and then a config that
 // is later only has a later bound.
 LabelsStep step_with(std::uint64_t version, const Config& config) {
@@ -134,15 +150,15 @@ LabelsStep step_with(std::uint64_t version, const Config& config) {
   return {config.settings.labels_version, config.bound, config.bound, end_of_time};
 }
 
-// The latest instant that any of the sensor's classes may have answered without telling of the
-// change. Empty until they have all heard of it.
-std::optional<Instant> bound_of_classes(const Dataset& dataset, const LabelChange& change,
-                                        const std::map<GroupId, const Config*>& anchors) {
+// The latest instant that any of those may have answered without telling of the change. Empty until
+// they have all heard of it.
+std::optional<Instant> bound_of_stand_ins(const Dataset& dataset, const LabelChange& change,
+                                          const std::map<GroupId, const Config*>& stand_ins) {
   Instant bound = beginning_of_time;
-  for (const GroupId anchor : anchors_of(dataset, *dataset.find(change.sensor))) {
-    const auto shown = anchors.find(anchor);
-    if (shown == anchors.end() || shown->second->settings.labels_version <
-                                      std::min(change.version, dataset.labels_version(anchor)))
+  for (const GroupId group : stand_ins_for(dataset, *dataset.find(change.sensor))) {
+    const auto shown = stand_ins.find(group);
+    if (shown == stand_ins.end() || shown->second->settings.labels_version <
+                                        std::min(change.version, dataset.labels_version(group)))
       return std::nullopt;
     bound = std::max(bound, step_with(change.version, *shown->second).bound);
   }
@@ -185,6 +201,30 @@ std::vector<GroupId> class_anchors(const Dataset& dataset) {
   return anchors;
 }
 
+std::vector<GroupId> possible_stand_ins(const Dataset& dataset) {
+  return dataset.idle_groups.empty() ? class_anchors(dataset) : dataset.groups;
+}
+
+Edits let_rest(const Dataset& dataset, Group group) {
+  if (!group.removed || group.rests_with || group.sensor_class != default_class ||
+      !dataset.unfixed_changes.empty())
+    return {};
+  const auto served = dataset.in_service.find(group.id);
+  if (served != dataset.in_service.end() && served->second > 0) return {};
+  std::uint64_t began = 0;
+  for (const Sensor& sensor : dataset.sensors) {
+    if (sensor.group == group.id) return {};
+    began += sensor.home() == group.id ? 1 : 0;
+  }
+  RARE_PATH("directory: a removed group may rest");
+  group.rests_with = began;
+  // So that a reader which is running fetches this catalogue.
+  DatasetHead head = dataset;
+  head.omissions_version = ++head.settings_version;
+  announce_to(group.id, head);
+  return {PutGroup{std::move(group)}, PutDataset{std::move(head)}};
+}
+
 Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now, bool dates_classes) {
   std::optional<DatasetHead> head;
   for (Edit& edit : edits) {
@@ -207,9 +247,9 @@ Result<> announce_labels(const Catalog& catalog, Edits& edits, Instant now, bool
     if (sensor.name != put->facts.name)
       unlist_as_passed(sensor.id, mark_of_name(put->facts.name), *head);
     // Any other class may be down, with a version that the directory has lost.
-    for (const GroupId anchor :
-         anchors_of(dataset, is_dated ? once_moved(sensor, put->facts.group) : sensor))
-      announce_to(anchor, *head);
+    for (const GroupId group :
+         stand_ins_for(dataset, is_dated ? once_moved(sensor, put->facts.group) : sensor))
+      announce_to(group, *head);
     if (put->facts.retired && !sensor.retired)
       head->name_changes.retired_version = head->settings_version;
     // Even a read that selects no sensors must hear of these.
@@ -288,7 +328,7 @@ void note_reused_name(Dataset& dataset, SensorId sensor, Instant after) {
 }
 
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica,
-                               const std::map<GroupId, const Config*>& anchors) {
+                               const std::map<GroupId, const Config*>& stand_ins) {
   // Its bound may be from before an outage, and the next client will give it the time.
   if (replica.awaits_time && !replica.clocks_in_doubt) return std::nullopt;
   LabelsKnown known{group, replica.config->settings.labels_version};
@@ -299,15 +339,16 @@ std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const Repl
   if (oldest == dataset.unfixed_changes.end()) return std::nullopt;
   const std::uint64_t version = dataset.label_changes[*oldest].version;
   const LabelsStep step = step_with(version, *replica.config);
-  // Each version may have reached the other classes in a step of its own.
-  known = {group, dataset.classes.empty() ? step.version : version, step.bound,
+  // Each version may have reached the other groups in a step of its own.
+  const bool is_alone = dataset.classes.empty() && !dataset.idle_groups.contains(group);
+  known = {group, is_alone ? step.version : version, step.bound,
            replica.awaits_time ? step.bound : std::min(step.clock, replica.clock)};
   for (const std::size_t place : dataset.unfixed_changes) {
     if (!waits(place)) continue;
-    const std::optional<Instant> of_classes =
-        bound_of_classes(dataset, dataset.label_changes[place], anchors);
-    if (!of_classes) return std::nullopt;
-    known.bound = std::max(known.bound, *of_classes);
+    const std::optional<Instant> of_others =
+        bound_of_stand_ins(dataset, dataset.label_changes[place], stand_ins);
+    if (!of_others) return std::nullopt;
+    known.bound = std::max(known.bound, *of_others);
   }
   return PutDataset{dataset, known};
 }

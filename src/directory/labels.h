@@ -27,12 +27,20 @@ Result<> date_reused_names(const Dataset& dataset, Edits& edits);
 
 // The edit that fixes the oldest changes which this verified replica has been told of, if any wait.
 std::optional<Edit> fix_labels(const Dataset& dataset, GroupId group, const ReplicaStatus& replica,
-                               const std::map<GroupId, const Config*>& anchors = {});
+                               const std::map<GroupId, const Config*>& stand_ins = {});
 
 // A read of one class may not ask a sensor's home group. So if the dataset has classes, their
 // anchors hear of each change too, and `fix_labels` needs the committed config of each class that
 // the sensor was ever in. The readers of any other class do not wait for the change.
 std::vector<GroupId> class_anchors(const Dataset& dataset);
+
+// Nor may a picture ask a home group that was removed, so all the sensor's other groups hear of the
+// change too. These are the groups whose configs `fix_labels` may need, for either reason.
+std::vector<GroupId> possible_stand_ins(const Dataset& dataset);
+
+// The edits that let pictures do without a removed group, once it has no sensor and every change
+// has its instant. Every later writer of the directory must know of the rule above.
+Edits let_rest(const Dataset& dataset, Group group);
 
 // The groups that must hear of those changes of labels which concern several classes. The readers
 // of each such class would wait for all of these, so the edits are made only while all are at work.

@@ -61,6 +61,7 @@ void Losses::on_status(NodeId from, GroupId group, GroupId anchor, const Replica
   if (status.listed) sensors = std::max(sensors, status.listed->sensors);
   if (status.config->settings.groups.size() > shown.groups.size())
     shown.groups = status.config->settings.groups;
+  shown.removed |= status.config->settings.idle && status.config->settings.sensor_class.empty();
   if (!status.intact || shown.by_majority) return;
   if (!contains(shown.by, from)) shown.by.push_back(from);
   shown.by_majority = status.config->is_majority(shown.by);
@@ -84,9 +85,13 @@ bool Losses::has_heard(GroupId group) const { return shown_by(group).by_majority
 
 std::optional<GroupId> Losses::unheard_of(const Dataset& dataset) const {
   for (const GroupId group : dataset.groups) {
-    if (!has_heard(group)) return group;
+    if (!has_heard(group) || lacks_removal(dataset, group)) return group;
   }
   return std::nullopt;
+}
+
+bool Losses::lacks_removal(const Dataset& dataset, GroupId group) const {
+  return shown_by(group).removed && !dataset.idle_groups.contains(group);
 }
 
 std::uint64_t Losses::sensors_shown(const Dataset& dataset) const {

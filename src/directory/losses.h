@@ -23,7 +23,9 @@ class Losses {
 
   // Whatever a group has agreed on, one of any majority shows.
   bool has_heard(GroupId group) const;
+  // Or one whose removal the catalogue lacks, since no sensor may begin there.
   std::optional<GroupId> unheard_of(const Dataset& dataset) const;
+  bool lacks_removal(const Dataset& dataset, GroupId group) const;
 
   // How many sensors the dataset has had, as far as its groups have been heard.
   std::uint64_t sensors_shown(const Dataset& dataset) const;
@@ -43,6 +45,7 @@ class Losses {
   struct Shown {
     Nodes by;
     bool by_majority = false;
+    bool removed = false;       // Only a group of the default class shows that.
     std::uint64_t sensors = 0;  // In an anchor's: the most that any group of its dataset shows.
     std::vector<GroupId> groups;
   };

@@ -296,6 +296,7 @@ Edits Reconciler::tend(const Catalog& catalog, const Config& own, Now now) {
                       .state = Group::State::ready,
                       .roster{own.roster.begin(), own.roster.end()}}}};
   }
+  level_ = own.level;
   Edits edits;
   if (now.steady >= drop_at_) send_drops(catalog, now);
   if (now.steady >= place_at_) send_placements(catalog, own, now);
@@ -421,6 +422,9 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
     if (Edits edits = end_lost_labels(*dataset, group.id, *config); !edits.empty()) return edits;
     if (Edits edits = review_lost_labels(catalog, *dataset, group.id, now); !edits.empty())
       return edits;
+    if (config->settings.idle && level_ >= FeatureLevel::release_0_11 &&
+        lost_moves_.are_all_back(*dataset) && !label_losses_.is_ahead(*dataset, group.id))
+      return let_rest(*dataset, group);
   }
   return {};
 }
@@ -428,6 +432,14 @@ Edits Reconciler::review(const Catalog& catalog, const Group& group, Watch& watc
 Edits Reconciler::review_losses(const Catalog& catalog, const Group& group, const Watch& watch) {
   const Dataset* dataset = catalog.find(group.dataset);
   if (dataset == nullptr) return {};
+  if (group.state == Group::State::ready && losses_.lacks_removal(*dataset, group.id)) {
+    RARE_PATH("directory: a lost removal is taken back");
+    Group removed = group;
+    removed.removed = true;
+    DatasetHead head = *dataset;
+    ++head.settings_version;
+    return {PutGroup{std::move(removed)}, PutDataset{std::move(head)}};
+  }
   if (auto head = losses_.take_back_settings(*dataset, watch.status)) return {PutDataset{*head}};
   if (auto head = with_given_up(*dataset, watch.status)) return {PutDataset{*head}};
   return losses_.take_back_group(catalog, *dataset);
@@ -435,19 +447,19 @@ Edits Reconciler::review_losses(const Catalog& catalog, const Group& group, cons
 
 Edits Reconciler::review_labels(const Dataset& dataset, GroupId group) {
   if (dataset.unfixed_changes.empty()) return {};
-  std::map<GroupId, const Config*> anchors;
-  for (const GroupId anchor : class_anchors(dataset)) {
-    if (const Config* config = config_of(watches_[anchor].status)) anchors[anchor] = config;
+  std::map<GroupId, const Config*> stand_ins;
+  for (const GroupId id : possible_stand_ins(dataset)) {
+    if (const Config* config = config_of(watches_[id].status)) stand_ins[id] = config;
   }
   std::set<GroupId> homes{group};
-  if (anchors.contains(group)) {
+  if (stand_ins.contains(group)) {
     for (const std::size_t place : dataset.unfixed_changes)
       homes.insert(dataset.find(dataset.label_changes[place].sensor)->home());
   }
   for (const GroupId home : homes) {
     const ReplicaStatus* replica = best_informed(watches_[home].status);
     if (replica == nullptr) continue;
-    if (auto fixed = fix_labels(dataset, home, *replica, anchors)) return {*fixed};
+    if (auto fixed = fix_labels(dataset, home, *replica, stand_ins)) return {*fixed};
   }
   return {};
 }

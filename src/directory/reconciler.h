@@ -133,6 +133,7 @@ class Reconciler {
   void send_drops(const Catalog& catalog, Now now);
 
   Network& network_;
+  FeatureLevel level_{};  // Of the directory's own group.
   Losses losses_;
   LostMoves lost_moves_;
   LabelLosses label_losses_;

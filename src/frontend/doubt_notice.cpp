@@ -63,6 +63,28 @@ DoubtNotice find_doubt_notice(Reader& reader, std::span<const Instant> instants,
   return names ? DoubtNotice{std::move(*names)} : DoubtNotice{.why_not = names.error()};
 }
 
+DoubtNotice find_doubts_in(const Records& records, std::span<const SensorId> sensors,
+                           const Dataset& latest) {
+  std::map<SensorId, std::vector<DoubtedSpan>> suspects;
+  for (const SensorId id : sensors) {
+    const Sensor* sensor = latest.find(id);
+    if (sensor == nullptr || sensor->tags.empty()) continue;
+    if (auto spans = doubted_spans(sensor->tags); !spans.empty()) suspects[id] = std::move(spans);
+  }
+  std::vector<std::string> names;
+  for (std::size_t row = 0; row < records.size() && !suspects.empty(); ++row) {
+    const auto suspect = suspects.find(records.sensor[row]);
+    const auto has_it = [stamp = records.stamp[row]](const DoubtedSpan& span) {
+      return span.from <= stamp && stamp <= span.to;
+    };
+    if (suspect == suspects.end() || std::ranges::none_of(suspect->second, has_it)) continue;
+    names.push_back(latest.find(suspect->first)->name);
+    suspects.erase(suspect);
+  }
+  std::ranges::sort(names);
+  return {std::move(names)};
+}
+
 DoubtNotice find_late_doubts(const Dataset& dataset, Instant from, Instant to,
                              const ReadOptions& options) {
   const auto overlaps = [&](const DoubtedSpan& span) { return span.from <= to && span.to > from; };

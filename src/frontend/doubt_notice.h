@@ -18,6 +18,10 @@ struct DoubtNotice {
 DoubtNotice find_doubt_notice(Reader& reader, std::span<const Instant> instants,
                               const ReadOptions& options);
 
+// For these records, of the `sensors`. `latest` is the reader's catalogue.
+DoubtNotice find_doubts_in(const Records& records, std::span<const SensorId> sensors,
+                           const Dataset& latest);
+
 // For the late log's records in (from, to]. Their span need not be final, so it asks no group.
 DoubtNotice find_late_doubts(const Dataset& dataset, Instant from, Instant to,
                              const ReadOptions& options);

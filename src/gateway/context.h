@@ -201,6 +201,9 @@ struct Context {
   // Takes a record that was kept for one group, whose sensor has since gone to another.
   std::function<void(Held)> reroute;
 
+  // Whether a source expects records of the sensor, in whichever group this gateway has it.
+  std::function<bool(SensorId)> awaits;
+
   GatewayStatus counts;
   Replayed replayed;
   std::uint64_t answered = 0;  // Offers that got a verdict, or were left to the other of a pair.

@@ -41,6 +41,10 @@ constexpr Duration standby_gathers_for = 3ms;
 constexpr std::uint64_t gathered_max = 4096;
 constexpr Duration gathering_step = 20us;
 
+// Acks that have gathered cannot be timed, and the pacer and the replicas go by their times. It is
+// a prime, so that no group's batches are always passed over. See journal/acks-that-gather.md.
+constexpr unsigned acks_timed_one_in = 7;
+
 // A record with no time is stamped as it is taken, so nothing gathers for this long after one.
 constexpr Duration untimed_remembered = 60s;
 
@@ -116,6 +120,11 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
     rerouted_ = true;
     crossed_at_ = context_.now.steady;
   };
+  context_.awaits = [this](SensorId id) {
+    const Place* place = place_of(id);
+    const SensorState* sensor = place ? &place->writer->sensors()[place->index] : nullptr;
+    return sensor != nullptr && !sensor->released && !sensor->is_away();
+  };
   if (context_.setup.spool_disk != nullptr && !context_.dataset->archive) recover();
 }
 
@@ -182,7 +191,7 @@ Result<> Core::adopt(std::span<const SensorId> sensors, Now now) {
         sensors_there.set_reported(known->index, beginning_of_time);
       }
       known->writer->review_denial(known->index);
-    } else if (sensor->retired) {
+    } else if (sensor->retired && !context_.setup.options.adopts_retired) {
       return fail(ErrorCode::invalid, "{} is retired", sensor->name);
     } else {
       place(*sensor);
@@ -240,7 +249,10 @@ void Core::add_source(CallersQueue& queue) {
 }
 
 void Core::remove_source(Source& source) {
-  if (&source == clocked_source_) std::exchange(clocked_source_, nullptr)->on_doubts(take_doubts());
+  if (&source == clocked_source_) {
+    std::exchange(clocked_source_, nullptr)->on_doubts(clock_doubts_.take());
+    clock_doubts_.on_kept();
+  }
   std::erase_if(sources_, [&](const Polled& each) { return each.source == &source; });
 }
 
@@ -436,6 +448,9 @@ bool Core::read_clock(Now now) {
     if (clocked_source_ != nullptr) clocked_source_->on_clock(true);
   }
   clock_doubts_.on_reading(clock_, reading);
+  if (clock_doubts_.holds_records()) [[unlikely]] {
+    for (auto& [group, writer] : writers_) writer.stop_flowing();
+  }
   return reading.moved != Duration::zero();
 }
 
@@ -547,7 +562,7 @@ Uptime Core::on_turn(Now now) {
     next = std::min({next, gathers_until_, context_.records_awaited_at});
   if (spool_) next = std::min(next, tend_spool());
   if (!context_.doubted.empty()) next = std::min(next, now.steady + full_poll_after);
-  if (clocked_source_ != nullptr && clock_doubts_.any()) clocked_source_->on_doubts(take_doubts());
+  if (clocked_source_ != nullptr) clock_doubts_.hand_to(*clocked_source_);
   return std::exchange(rerouted_, false) || context_.doubted.size() > doubted_dated_ ? now.steady
                                                                                      : next;
 }
@@ -556,6 +571,19 @@ bool Core::lets_gather(const Source& source) const {
   const auto polled = std::ranges::find(sources_, &source, &Polled::source);
   return polled != sources_.end() && polled->is_busy &&
          context_.records_awaited_at > context_.now.steady;
+}
+
+std::optional<Uptime> Core::let_acks_gather(Uptime next) {
+  if (std::exchange(batches_seen_, context_.counts.batches) == context_.counts.batches ||
+      gathers_until_ == never)
+    return std::nullopt;
+  Uptime until = std::min(next, context_.records_awaited_at);
+  for (const auto& [group, writer] : writers_)
+    until = std::min(until, writer.sealer().messages_awaited_at());
+  if (until <= context_.now.steady || ++gatherings_of_acks_ % acks_timed_one_in == 0)
+    return std::nullopt;
+  for (auto& [group, writer] : writers_) writer.sealer().on_not_listening();
+  return until;
 }
 
 // Sensors that step with the machine may send the frames between the two times, and only the later

@@ -108,6 +108,10 @@ class Core final : public Machine, private Intake {
   // As of the last turn: whether the source will be polled soon enough, whatever comes to it.
   bool lets_gather(const Source& source) const;
 
+  // After a turn that is to be followed by another at `next`: until when the acks of its batches
+  // may gather, and so any message. If it gives a time, none need be handed on before.
+  std::optional<Uptime> let_acks_gather(Uptime next);
+
   // Every record offered before this has its verdict, or is known to have one.
   Uptime oldest_pending() const;
 
@@ -124,8 +128,8 @@ class Core final : public Machine, private Intake {
   // Gives the id to go on from, if there are more.
   std::optional<SensorId> report_clocks(SensorId next, std::vector<ClockReport>& clocks) const;
 
-  // What has been found since the last call. A `ClockedSource` is given them instead.
-  std::vector<ClockDoubt> take_doubts() { return clock_doubts_.take(); }
+  // Null while a `ClockedSource` is given them instead.
+  ClockDoubts* doubts() { return clocked_source_ == nullptr ? &clock_doubts_ : nullptr; }
 
   const std::optional<Error>& fatal() const { return fatal_; }
   Instant clock() const { return context_.clock; }
@@ -231,6 +235,8 @@ class Core final : public Machine, private Intake {
   Uptime sources_read_at_ = long_ago;           // As far as there was room.
   Uptime sources_due_at_ = never;
   Uptime gathers_until_ = never;
+  std::uint64_t batches_seen_ = 0;
+  unsigned gatherings_of_acks_ = 0;
   Uptime untimed_at_ = long_ago;
   bool told_a_wait_ = false;  // In this poll.
   Uptime gain_judged_at_ = long_ago;

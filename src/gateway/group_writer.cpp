@@ -427,8 +427,7 @@ void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
 }
 
 void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& message) {
-  if (const auto* ask = std::get_if<AskWriter>(&message); ask != nullptr && ask->awaited)
-    return awaited_.on_told(*ask->awaited);
+  if (group == group_.id && awaited_.on_message(from, message)) return;
   Writer::on_message(from, group, message);
   late_.on_message(group, message);
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && group == group_.id) {
@@ -443,7 +442,6 @@ void GroupWriter::on_opened(const StreamWriter& writer) {
   Writer::on_opened(writer);
   acked_seal_ = writer.sent().seal;
   sealer_.on_opened();
-  awaited_.on_opened();
   late_.restart();
 }
 
@@ -497,7 +495,6 @@ void GroupWriter::on_closed() {
 bool GroupWriter::on_acked(const Batch& batch) {
   acked_seal_ = batch.seal;
   sealer_.on_acked();
-  awaited_.on_acked();
   std::erase_if(noted_moves_, [&](const NotedMove& noted) {
     if (noted.batch == batch.number) departures_.push_back(noted.departure);
     return noted.batch == batch.number;

@@ -1,6 +1,7 @@
 #include "gateway/writer.h"
 
 #include "base/check.h"
+#include "gateway/clock/clock_doubts.h"
 #include "gateway/live/notes.h"
 
 namespace freezeframe::gateway {
@@ -47,6 +48,7 @@ Writer::Writer(Context& context, Causes& causes, GroupId group, bool times_are_f
 bool Writer::may_judge(std::size_t blocked_bytes) const {
   return group_.stream.is_open() && loaded_ && !doubts_names_ && !group_.is_saturated() &&
          !context_.holds.find(HoldReason::earlier_spool) &&
+         (context_.clock_doubts == nullptr || !context_.clock_doubts->holds_records()) &&
          (has_room_in_lines(blocked_bytes) || questions_.want_input());
 }
 

@@ -47,6 +47,7 @@ class Writer {
     doubts_names_ = doubts;
     flowing_ = flowing_ && !doubts;
   }
+  void stop_flowing() { flowing_ = false; }  // Until the next turn that may judge.
   bool doubts_names() const { return doubts_names_; }
 
   // The sensor is claimed again, if it was denied and that has run out.

@@ -366,6 +366,7 @@ bool Publisher::tell_writer(Writer& writer, const Row& row, const Awaited& await
     update.awaited = awaited.held;
     update.awaited_next = awaited.held_next;
     update.revision_awaited = revision;
+    update.busy = state_.store.is_busy();
     state_.send(writer.peer, std::move(update));
   };
   bool only_own = is_told_only_own(&writer, writer.main.stream, now);

@@ -12,6 +12,16 @@ constexpr Duration slow_tick = 1s;
 // A full disk takes a backlog only as fast as what expires is freed, and that is noticed.
 constexpr Duration full_tick = 100ms;
 
+// --- compactor.cpp
+
+// Between two replicas' starts on one block. It is long enough to save one, and to be readmitted.
+constexpr Duration rewrite_turn_max = 300ms;
+
+// With cores to spare, a block is made in a thirtieth of its span. One that takes this share shows
+// a shortage, and the remedy hides that, so it is taken to last.
+constexpr int spans_per_slow_rewrite = 3;
+constexpr Duration short_of_time_for = 30s;
+
 // --- retention.cpp
 
 // With no more retention than this, data is not worth rewriting. The horizon also moves in steps of

@@ -9,6 +9,7 @@
 #include "admin/admin.h"
 #include "base/bytes.h"
 #include "base/fail.h"
+#include "client/gateway_doubts.h"
 #include "directory/names.h"
 #include "formats/rates.h"
 #include "freezeframe/gateway.h"
@@ -152,6 +153,7 @@ class Import {
         input.recordings.clear();
     }
     TRY(add_silences(publishers, existing));
+    if (existing != nullptr) doubts_ = publishers.find_doubts(*existing);
     publishers.note_unsettled(existing, report_.notes);
     if (sensors_.empty()) return fail(ErrorCode::invalid, "there is nothing to import");
     for (auto& [sensor, paces] : paces_) tag_paces(sensors_[sensor], std::move(paces));
@@ -173,6 +175,7 @@ class Import {
     for (Input& input : inputs_) {
       for (Part& part : input.parts) part.rows.sensor = ids[part.sensor];
     }
+    TRY(tell_of_doubts());
     TRY(note(false));
     TRY(gateway->wait_until_ready());
     for (const std::size_t i : in_time_order()) {
@@ -370,6 +373,20 @@ class Import {
     return {};
   }
 
+  Result<> tell_of_doubts() {
+    if (doubts_.empty()) return {};
+    const CatalogPtr catalog = TRY(admin_.catalog());
+    const Dataset& archive = *TRY(catalog->dataset(options_.dataset));
+    std::vector<gateway::ClockDoubt> spans;
+    for (const auto& [name, from, to] : doubts_) {
+      if (const Sensor* sensor = archive.find(name))
+        spans.push_back({sensor->id, as_instant(from), as_instant(to)});
+    }
+    gateway::tell_of_doubts(admin_, options_.dataset, spans);
+    if (spans.empty()) return {};
+    return fail(ErrorCode::unavailable, "relays could not be marked as in doubt; run this again");
+  }
+
   // The directory will not finish an archive between the two notes.
   Result<> note(bool saved) {
     NoteImports note{options_.dataset};
@@ -515,6 +532,7 @@ class Import {
   Admin& admin_;
   CapturedNames names_;
   HeardSpans heard_;
+  std::vector<SilentPublishers::Doubt> doubts_;
   std::vector<Input> inputs_;
   std::vector<SensorSpec> sensors_;
   std::unordered_map<std::string, std::size_t> sensor_by_name_;

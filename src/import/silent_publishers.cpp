@@ -7,15 +7,26 @@
 #include "formats/iec61850/stream.h"
 
 namespace freezeframe {
+namespace {
+
+std::span<const ImportedRows> imports_of(const Dataset& archive, const std::string& name) {
+  const Sensor* sensor = archive.find(name);
+  const auto found = sensor != nullptr ? archive.imports.find(sensor->id) : archive.imports.end();
+  return found != archive.imports.end() ? std::span(found->second) : std::span<ImportedRows>();
+}
+
+}  // namespace
 
 void SilentPublishers::add(const formats::Contents& contents) {
   Part part;
-  Capture capture{.first = SensorTime::max()};
+  Capture capture{.first = SensorTime::max(), .last = SensorTime::min()};
   for (const formats::Recording& recording : contents.recordings) {
     const formats::CaptureFacts& facts = recording.capture;
     if (facts.is_captured && recording.size() > 0) {
       capture.origin = recording.origin;
       capture.first = std::min(capture.first, facts.heard ? facts.span.first : recording.times[0]);
+      capture.last =
+          std::max(capture.last, facts.heard ? facts.span.second : recording.times.back());
       capture.sensors.insert(recording.sensor.name);
     }
     if (!facts.heard || recording.size() == 0) continue;
@@ -24,9 +35,12 @@ void SilentPublishers::add(const formats::Contents& contents) {
     part.publishers.insert(recording.sensor.name);
     heard_.emplace(recording.sensor.name, *facts.heard);
     if (facts.awaited_for == Duration::zero()) continue;
+    if (facts.heard->first > facts.span.first + facts.awaited_for)
+      capture.overdue_until[recording.sensor.name] = facts.heard->first - Duration(1);
     const auto last = static_cast<std::uint32_t>(recording.size() - 1);
     awaited_.push_back(
         {parts_.size(),
+         captures_.size(),
          {std::max(facts.heard->second, recording.times[last]), recording.select({&last, 1})}});
   }
   if (!capture.sensors.empty()) captures_.push_back(std::move(capture));
@@ -71,13 +85,74 @@ std::vector<SilentPublishers::Silence> SilentPublishers::find() const {
   return found;
 }
 
+// Two captures are of one network if they share a sensor.
+void SilentPublishers::doubt_archived(const Dataset& archive, const Capture& capture,
+                                      std::vector<Doubt>& doubts) const {
+  std::set<std::string_view> origins;
+  for (const std::string& name : capture.sensors) {
+    for (const ImportedRows& rows : imports_of(archive, name)) origins.insert(rows.origin);
+  }
+  for (const Sensor& sensor : archive.sensors) {
+    const auto overdue = capture.overdue_until.find(sensor.name);
+    const bool returns = overdue != capture.overdue_until.end();
+    if (formats::tag_in(sensor.tags, "protocol") != "goose" ||
+        (capture.sensors.contains(sensor.name) && !returns))
+      continue;
+    const SensorTime until = returns ? overdue->second : capture.last;
+    std::optional<SensorTime> last;
+    for (const ImportedRows& rows : imports_of(archive, sensor.name)) {
+      if (origins.contains(rows.origin) && rows.last <= capture.first)
+        last = std::max(last, std::optional(rows.last));
+    }
+    if (last) doubts.push_back({sensor.name, *last, until});
+  }
+}
+
+void SilentPublishers::doubt_added(const Dataset& archive, const Awaited& awaited,
+                                   std::vector<Doubt>& doubts) const {
+  const auto& [heard_until, row] = awaited.silence;
+  const auto resumed_in_archive = [&, &after = heard_until](const std::string& name) {
+    SensorTime first = SensorTime::max();
+    for (const ImportedRows& rows : imports_of(archive, name)) {
+      if (rows.last > after) first = std::min(first, std::max(rows.first, after));
+    }
+    return first;
+  };
+  SensorTime resumed = resumed_in_archive(row.sensor.name);
+  for (auto [each, end] = heard_.equal_range(row.sensor.name); each != end; ++each) {
+    if (each->second.second > heard_until) resumed = std::min(resumed, each->second.first);
+  }
+  SensorTime others = SensorTime::max();
+  for (const std::string& name : captures_[awaited.capture].sensors)
+    others = std::min(others, resumed_in_archive(name));
+  if (others > heard_until && others < resumed - row.capture.awaited_for)
+    doubts.push_back({row.sensor.name, row.times.front(), others + row.capture.awaited_for});
+}
+
+std::vector<SilentPublishers::Doubt> SilentPublishers::find_doubts(const Dataset& archive) const {
+  std::vector<Doubt> doubts;
+  for (const Capture& capture : captures_) doubt_archived(archive, capture, doubts);
+  // The archived state of one that these captures go on with is judged by them.
+  std::erase_if(doubts, [this](const Doubt& doubt) {
+    const auto [first, end] = heard_.equal_range(doubt.sensor);
+    return std::any_of(first, end, [&](const auto& each) {
+      return each.second.second >= doubt.from && each.second.first <= doubt.to;
+    });
+  });
+  for (const Awaited& awaited : awaited_) {
+    if (!overdue_at(awaited)) doubt_added(archive, awaited, doubts);
+  }
+  return doubts;
+}
+
 void SilentPublishers::note_unsettled(const Dataset* archive,
                                       std::vector<std::string>& notes) const {
   const auto note = [&](const std::string& start, const std::set<std::string>& names) {
     if (names.empty()) return;
     notes.push_back(fmt::format(
-        "{}: '{}'. If one fell silent between two captures, its last state still reads as good. "
-        "To have that marked, join the captures with `mergecap`, and import them into a new "
+        "{}: '{}'. If one fell silent between two captures, its last state has no end, and is in "
+        "doubt only if they share a sensor. To have the end marked, join the captures with "
+        "`mergecap`, and import them into a new "
         "archive",
         start, fmt::join(names, "', '")));
   };

@@ -17,8 +17,19 @@ class SilentPublishers {
     formats::Recording row;  // Its last state again, with `bad_data`.
   };
 
+  // The sensor's last state may have ended, unmarked, in this span.
+  struct Doubt {
+    std::string sensor;
+    SensorTime from;
+    SensorTime to;
+  };
+
   void add(const formats::Contents& contents);
   std::vector<Silence> find() const;
+
+  // An archive keeps no lifetimes, and cannot be read while it is open. So a silence between these
+  // captures and its own, of the same network, gets no row, and the state before it is doubted.
+  std::vector<Doubt> find_doubts(const Dataset& archive) const;
 
   // Names the publishers that may have fallen silent with no record of that, since they are in one
   // capture and not in another. `archive` may be null.
@@ -34,15 +45,22 @@ class SilentPublishers {
   struct Capture {
     std::string origin;
     SensorTime first;
+    SensorTime last;
     std::set<std::string> sensors;
+    std::map<std::string, SensorTime> overdue_until;  // Those first heard over a lifetime into it.
   };
 
   struct Awaited {
     std::size_t part = 0;
+    std::size_t capture = 0;
     Silence silence;
   };
 
   std::optional<SensorTime> overdue_at(const Awaited& awaited) const;
+  void doubt_archived(const Dataset& archive, const Capture& capture,
+                      std::vector<Doubt>& doubts) const;
+  void doubt_added(const Dataset& archive, const Awaited& awaited,
+                   std::vector<Doubt>& doubts) const;
 
   std::vector<Capture> captures_;  // Those with no GOOSE too.
   std::vector<Part> parts_;

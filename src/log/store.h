@@ -69,6 +69,9 @@ class Store {
   enum class Room { plenty, little, none };
   virtual Room room() const = 0;
 
+  // Whether its upkeep has lately been short of time.
+  virtual bool is_busy() const { return false; }
+
   // Raises a clock stream, whose batches are all empty, in one step.
   virtual void skip_to(StreamId stream, Prefix prefix) = 0;
 

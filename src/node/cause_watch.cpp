@@ -66,8 +66,12 @@ void CauseWatch::pass_on(Peer from, const AskWriter& ask, Now now) {
   }
   if (const Stream* stream = context_.replica.current()->latest_in(ask.slot);
       (!ask.handed.empty() || ask.awaited) && stream != nullptr && !stream->closed) {
-    if (const auto writer = context_.replica.writer_of(stream->id))
-      std::tie(asks[*writer].handed, asks[*writer].awaited) = std::tie(ask.handed, ask.awaited);
+    if (const auto writer = context_.replica.writer_of(stream->id)) {
+      AskWriter& part = asks[*writer];
+      part.handed = ask.handed;
+      part.awaited = ask.awaited;
+      part.awaited_at = ask.awaited_at;
+    }
   }
   for (auto& [writer, part] : asks) {
     part.asker = from;

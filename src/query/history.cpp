@@ -67,7 +67,7 @@ class StoredHistory final : public History {
             recovered.log, [this](const Result<>& flushed) { on_flushed(flushed); },
             [this](const Error& error) { on_failed(error); }),
         compactor_(
-            store_, retention_, [this] { on_installed(); }, repair_),
+            store_, retention_, seat.node, [this] { on_installed(); }, repair_),
         source_(store_, compactor_, send_),
         copier_(store_, retention_, compactor_, send_, std::move(recovered.backfill),
                 [this] { listener_.on_synced(); }),
@@ -108,6 +108,8 @@ class StoredHistory final : public History {
     if (free_bytes_ >= floor) measure_free_bytes();
     return fits ? store_.append(batch) : append(batch);
   }
+
+  bool is_busy() const override { return compactor_.is_short_of_time(); }
 
   Room room() const override {
     if (is_full()) return Room::none;

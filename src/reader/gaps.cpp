@@ -12,12 +12,6 @@
 namespace freezeframe::reads {
 namespace {
 
-// A report is missed once it is half a period overdue, which is also when a picture says `stale`.
-Duration step_max_of(const Sensor& sensor) {
-  const double nanos = 1.5e9 / sensor.timing.rate;
-  return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
-}
-
 std::vector<Paced> paces_of(const Sensor& sensor) {
   return sensor.timing.rate > 0 ? paces_in(sensor.tags) : std::vector<Paced>();
 }
@@ -29,6 +23,15 @@ std::span<const Item> those_of(SensorId sensor, const std::vector<Item>& items) 
           std::ranges::upper_bound(items, sensor, {}, &Item::sensor)};
 }
 
+// The stretches are those of a device's sensors. Leaves them in order, and none within another.
+void interleave(std::vector<Stretch>& stretches) {
+  std::ranges::sort(stretches, {}, &Stretch::first);
+  Instant reached = Instant::min();
+  std::erase_if(stretches, [&](const Stretch& each) {
+    return each.last <= std::exchange(reached, std::max(reached, each.last));
+  });
+}
+
 auto place_of(const Gap& gap) { return std::pair(gap.sensor, gap.from); }
 
 // A script that comes and goes with no record leaves one gap. Two silences of a gateway stay apart,
@@ -36,8 +39,10 @@ auto place_of(const Gap& gap) { return std::pair(gap.sensor, gap.from); }
 std::vector<Silence> joined(std::vector<Silence> silences) {
   using enum Silence::Kind;
   std::erase_if(silences, [](const Silence& each) { return each.from >= each.to; });
-  std::ranges::sort(silences, {},
-                    [](const Silence& each) { return std::pair(each.sensor, each.from); });
+  // The order is total, so that other sensors' silences have no bearing on which are joined.
+  std::ranges::sort(silences, {}, [](const Silence& each) {
+    return std::tuple(each.sensor, each.from, each.to, each.kind);
+  });
   std::vector<Silence> whole;
   for (const Silence& next : silences) {
     Silence* last = whole.empty() ? nullptr : &whole.back();
@@ -55,6 +60,16 @@ std::vector<Silence> joined(std::vector<Silence> silences) {
 
 }  // namespace
 
+// A report is missed once it is half a period overdue, which is also when a picture says `stale`.
+Duration step_max_of(const Sensor& sensor) {
+  const double nanos = 1.5e9 / sensor.timing.rate;
+  return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
+}
+
+void extend(StepPlan& plan, StepRun run) {
+  if (plan.empty() || plan.back().step_max != run.step_max) plan.push_back(run);
+}
+
 GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from,
                      Instant to, std::vector<std::string> classes)
     : dataset_(dataset),
@@ -66,8 +81,7 @@ GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Inst
     for (const Paced& pace : paces_of(*dataset.find(sensor))) {
       if (pace.from <= to && pace.to >= from) step_max = std::min(step_max, pace.step_max);
     }
-    if (query_.steps.empty() || query_.steps.back().step_max != step_max)
-      query_.steps.push_back({.first = sensor, .step_max = step_max});
+    extend(query_.steps, {sensor, step_max});
   }
   query_.sensors = std::move(sensors);
   find_retirements();
@@ -152,14 +166,17 @@ Instant GapFinder::left_classes_at(SensorId sensor, Instant stamp) const {
   return end_of_time;
 }
 
-void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
+// The stretches are those of that sensor, and of any others of its device.
+void GapFinder::add_missed(SensorId id, std::span<const Stretch> stretches, Instant end,
                            std::vector<Gap>& gaps) const {
-  const std::vector<Paced> paces = paces_of(sensor);
   const Instant from = query_.from;
   const Instant to = query_.to;
   const Instant first = stretches.empty() ? to : std::min(stretches.front().first, to);
-  if (first - from > step_max_of(sensor)) gaps.push_back({sensor.id, from, first, 0, false});
+  if (first - from > step_max_of(*dataset_.find(id))) gaps.push_back({id, from, first, 0, false});
+  std::vector<Paced> paces;
   for (auto stretch = stretches.begin(); stretch != stretches.end(); ++stretch) {
+    const Sensor& sensor = *dataset_.find(stretch->sensor);
+    if (stretch == stretches.begin() || stretch[-1].sensor != sensor.id) paces = paces_of(sensor);
     const auto pace = std::ranges::find_if(paces, [&](const Paced& each) {
       return each.from <= stretch->last && stretch->last < each.to;
     });
@@ -227,12 +244,23 @@ std::vector<Silence> GapFinder::silences(Instant from, Instant to, Silence::Kind
   return found;
 }
 
-std::vector<Gap> GapFinder::finish(Instant end, std::vector<Silence> silences) {
+std::vector<Gap> GapFinder::finish(Instant end, std::vector<Silence> silences,
+                                   const std::map<SensorId, SensorId>& firsts) {
   std::vector<Gap> gaps;
   const std::vector<Stretch> all = stretches_.take();
+  std::map<SensorId, std::pair<SensorId, std::vector<Stretch>>> devices;
   for (const SensorId id : *query_.sensors) {
-    const Sensor& sensor = *dataset_.find(id);
-    if (step_max_of(sensor) != any_step) add_missed(sensor, those_of(id, all), end, gaps);
+    if (step_max_of(*dataset_.find(id)) == any_step) continue;
+    if (const auto first = firsts.find(id); first != firsts.end()) {
+      auto& device = devices.try_emplace(first->second, id, std::vector<Stretch>()).first->second;
+      std::ranges::copy(those_of(id, all), std::back_inserter(device.second));
+    } else {
+      add_missed(id, those_of(id, all), end, gaps);
+    }
+  }
+  for (auto& [first, device] : devices) {
+    interleave(device.second);
+    add_missed(device.first, device.second, end, gaps);
   }
   for (const Silence& silence : joined(std::move(silences))) {
     for (const Hold& part : in_service(silence.sensor, {silence.from, silence.to})) {

@@ -32,6 +32,11 @@ bool is_wide_picture(const Query& query, const ReadTerms& terms) {
          !terms.frontier_only;
 }
 
+// A read of a class does not hear of every move into its groups.
+bool may_leave_groups_at_rest(const ReadTerms& terms) {
+  return terms.classes.empty() && !terms.replica && !terms.frontier_only;
+}
+
 // A picture in a gap is that of the gap's start.
 void leave_out(const std::vector<Hold>& lost, Query& query) {
   if (std::vector<Hold>* left_out = left_out_of(query)) *left_out = lost;
@@ -56,7 +61,7 @@ class PlainReceiver final : public Receiver {
 struct Gatherer::Attempt {
   Request request;
   Parts parts;
-  std::atomic<std::size_t> missing = parts.size();
+  std::atomic<std::size_t> missing = parts.size() - request.recalled.size();
   std::atomic<bool> failed = false;
   std::atomic<bool> unanswered = false;
   Error why_unanswered;
@@ -91,11 +96,17 @@ void Gatherer::attempt(Request request) {
     if (request.terms.allows_lost) leave_out(request.lost = lost_, request.query);
     if (goes_by_membership(request.query, request.terms))
       unasked = known.membership().prepare(request.query, request.terms.classes, request.reach);
-    return unasked.empty() ? known.plan(request.query, request.terms.classes, request.reach)
-                           : Parts();
+    Result<Parts> planned =
+        unasked.empty() ? known.plan(request.query, request.terms.classes, request.reach) : Parts();
+    request.recalled.clear();
+    if (planned && !request.asks_all && may_leave_groups_at_rest(request.terms))
+      request.recalled = known.resting().recall(*planned);
+    return planned;
   });
   if (parts) request.terms.wide = parts->size() > direct_groups_max && !revision_of(request.query);
   if (is_rehearsal(request.terms.ahead)) {
+    for (; !request.recalled.empty(); request.recalled.pop_back())
+      parts->erase(parts->begin() + static_cast<std::ptrdiff_t>(request.recalled.back()));
     if (parts) request.terms.ahead->note(*parts, request.terms);
     request.receiver->begin({});
     return request.receiver->finish(Parts());
@@ -116,6 +127,7 @@ void Gatherer::attempt(Request request) {
   std::vector<Asker::Task> tasks;
   tasks.reserve(shared->parts.size());
   for (std::size_t part = 0; part < shared->parts.size(); ++part) {
+    if (std::ranges::binary_search(shared->request.recalled, part)) continue;
     tasks.push_back({shared->parts[part].question, shared->request.terms,
                      [this, shared, part](Result<Answer> answer) {
                        on_page(shared, part, std::move(answer), nullptr);
@@ -268,6 +280,11 @@ void Gatherer::conclude(Attempt& last) {
   bool knows_classes = true;
   const bool is_whole = update([&](Placement& known) {
     if (!known.confirm(last.parts, classes, request.reach)) return false;
+    if (may_leave_groups_at_rest(request.terms) &&
+        !known.confirm_resting(last.parts, request.recalled)) {
+      request.asks_all = true;
+      return false;
+    }
     if (!goes_by_membership(request.query, request.terms)) return true;
     knows_classes = known.membership().is_new_enough(request.query, classes, last.parts);
     return knows_classes &&
@@ -277,6 +294,10 @@ void Gatherer::conclude(Attempt& last) {
   if (!is_whole) {
     RARE_PATH("read: repeated with a newer placement");
     return attempt(std::move(request));
+  }
+  for (const std::size_t part : request.recalled) {
+    if (Result<> taken = request.receiver->take(part, last.parts[part].answer); !taken)
+      return request.receiver->finish(fail(std::move(taken.error())));
   }
   if (is_wide_picture(request.query, request.terms)) refused_in_a_row_ = 0;
   if (const auto& roll = request.reach.roll) {

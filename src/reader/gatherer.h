@@ -84,8 +84,10 @@ class Gatherer {
     bool sought_rivals = false;
     bool asked_laggard = false;
     Reach reach;
-    unsigned fetches = 0;    // Of the catalogue, for a change of class.
-    std::vector<Hold> lost;  // What the latest attempt left out.
+    unsigned fetches = 0;               // Of the catalogue, for a change of class.
+    std::vector<Hold> lost;             // What the latest attempt left out.
+    std::vector<std::size_t> recalled;  // Its parts of resting groups, which it did not ask.
+    bool asks_all = false;
   };
   struct Attempt;
 

@@ -70,11 +70,14 @@ void Placement::absorb(const Catalog& catalog, const Dataset& dataset) {
   absorbed_ = dataset.sensors;
   life_ = dataset.life;
   membership_.absorb(dataset);
+  std::map<GroupId, std::uint64_t> resting;
   for (const GroupId id : dataset.groups) {
     if (const Group* group = catalog.find(id)) {
       add_group(id, Nodes(group->roster.begin(), group->roster.end()), dataset.class_of(id));
+      if (group->rests_with) resting[id] = *group->rests_with;
     }
   }
+  resting_.set(std::move(resting));
 }
 
 const Placement::Groups* Placement::groups_of(SensorId sensor) const {
@@ -205,6 +208,13 @@ bool Placement::all_were_asked(SensorId sensor, const Parts& parts, const Classe
            return is_outside(each.first, classes) ||
                   std::ranges::any_of(parts_of(parts, each.first), asks);
          });
+}
+
+bool Placement::confirm_resting(const Parts& parts, std::span<const std::size_t> recalled) {
+  return resting_.confirm(parts, recalled, labels_version_, [this](SensorId sensor) {
+    const Groups* groups = groups_of(sensor);
+    return groups != nullptr ? std::optional(groups->front()) : std::nullopt;
+  });
 }
 
 bool Placement::confirm(const Parts& parts, const Classes& classes, const Reach& reach) {

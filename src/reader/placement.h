@@ -10,6 +10,7 @@
 #include "reader/departures.h"
 #include "reader/lost_labels.h"
 #include "reader/membership.h"
+#include "reader/resting_groups.h"
 
 namespace freezeframe::reads {
 
@@ -44,7 +45,11 @@ class Placement {
   // Learns from the answers, and returns whether every group that matters was asked.
   bool confirm(const Parts& parts, const Classes& classes = {}, const Reach& reach = {});
 
+  // Comes after `confirm`, for a read of no class. See `RestingGroups::confirm`.
+  bool confirm_resting(const Parts& parts, std::span<const std::size_t> recalled);
+
   Membership& membership() { return membership_; }
+  RestingGroups& resting() { return resting_; }
 
  private:
   using Groups = boost::container::small_vector<GroupId, 2>;
@@ -70,6 +75,7 @@ class Placement {
   std::map<GroupId, std::uint32_t> listed_;  // How many groups each anchor has listed.
   std::map<std::vector<std::string>, Departures> departures_;  // By the classes that are read.
   Membership membership_;
+  RestingGroups resting_;
   IdTable<Groups> groups_by_sensor_;
   std::set<SensorId> moved_;
   SharedVector<Sensor> absorbed_;

@@ -203,7 +203,7 @@ Result<> WindowDecoder::decode_listed(const ScanWindow& window, bool with_keys,
           columns_.values.data() + shape.offsets[i] * columns_.count + first * shape.layout[i].size;
     }
     DecodedRun decoded{columns_, first, last - first, &shape.layout, values_};
-    if (window.needs_order && !with_keys) note_for_order(decoded);
+    if (window.needs_order) note_for_order(decoded);
     TRY(take(decoded));
   }
   return {};
@@ -255,7 +255,6 @@ Result<> WindowDecoder::add_unordered(const ScanWindow& window) {
 
 void WindowDecoder::add_ordered(const RecordPage& all) {
   const std::size_t step = rows_in_a_page(all.records.layouts);
-  storage::put_in_range_order(all.records, order_);
   for (std::span<const std::uint32_t> left = order_.rows(); !left.empty();) {
     const std::span<const std::uint32_t> rows = left.first(std::min(step, left.size()));
     RecordPage& page = add_page();
@@ -284,6 +283,11 @@ Result<std::span<RecordPage>> WindowDecoder::pages_of(const ScanWindow& window) 
     append(run, unordered_.records);
     return {};
   }));
+  if (!has_only_runs || !window.needs_order) {
+    storage::put_in_range_order(unordered_.records, order_);
+  } else if (order_by(unordered_.records.stamp).empty()) {
+    order_.reset(rows_);
+  }
   add_ordered(unordered_);
   return std::span(pages_).first(pages_used_);
 }

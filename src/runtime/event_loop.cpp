@@ -105,7 +105,8 @@ class EventLoop::State final : public Network {
 
   void wait(Uptime until) {
     const std::optional<NodeId> node = std::exchange(sleeps_until_heard, std::nullopt);
-    const Descriptor* socket = node ? transport.sole_socket_to_watch(*node) : nullptr;
+    const Descriptor* socket =
+        node ? transport.sole_socket_to_watch(*node, mailbox.bell()) : nullptr;
     if (socket == nullptr) return poller->wait(mailbox.fall_asleep() ? until : long_ago);
     mailbox.silence_bell();
     poller->wait_for_either(*socket, mailbox.bell(), mailbox.fall_asleep() ? until : long_ago);
@@ -159,6 +160,7 @@ class EventLoop::State final : public Network {
       do_local_work();
       const Uptime due = machine_->on_turn(now_);
       if (!has_local_work() || round == local_rounds_max) return due;
+      sleeps_until_heard.reset();
     }
   }
 

@@ -13,7 +13,10 @@ constexpr std::size_t batch_overhead_bytes = 512;
 
 // With no acks to go by, the window is this share of the longest queue.
 constexpr std::size_t least_windows_per_queue = 16;
-constexpr std::size_t least_late_windows_per_queue = 64;
+constexpr std::size_t least_late_windows_per_queue = 256;
+
+// Live batches wait in the same queue, so a late stream keeps a much shorter one.
+constexpr Duration late_queue_length = timing::queue_length / 5;
 
 // A late stream rests for so many times its wait in a long queue.
 constexpr int rests_per_wait = 3;
@@ -59,7 +62,7 @@ void SendWindow::on_acked(std::uint64_t count, Uptime now) {
   measure(took, now);
   resize(bytes, now);
   if (const Duration waited = took - round_trip_;
-      traffic_ == Traffic::late && waited > timing::queue_length) {
+      traffic_ == Traffic::late && waited > late_queue_length) {
     RARE_PATH("writer: a side stream gives way");
     rests_until_ = now + std::min(rests_per_wait * waited, timing::late_rest_max);
   }
@@ -86,7 +89,8 @@ void SendWindow::measure(Duration took, Uptime now) {
 void SendWindow::resize(std::uint64_t newly_acked_bytes, Uptime now) {
   using Seconds = std::chrono::duration<double>;
   const Seconds travel = 2 * round_trip_;
-  const Seconds span = travel + timing::queue_length / (traffic_ == Traffic::late ? 2 : 1);
+  const Seconds span =
+      travel + (traffic_ == Traffic::late ? late_queue_length / 2 : timing::queue_length);
   lately_acked_bytes_ *= span / (span + (now - std::exchange(acked_at_, now)));
   lately_acked_bytes_ += static_cast<double>(newly_acked_bytes);
   const auto travelling = static_cast<std::size_t>(lately_acked_bytes_ * (travel / span));

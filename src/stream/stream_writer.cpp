@@ -56,6 +56,7 @@ void StreamWriter::on_message(NodeId from, const GroupMessage& message, Now now)
 }
 
 Uptime StreamWriter::on_turn(Now now) {
+  listens_ = true;
   if (state_ == State::closed || state_ == State::refused) return never;
   if (state_ == State::open && !finishing_ && seal_wanted_ > sent_.seal) log({}, now);
   Uptime next = never;
@@ -306,7 +307,8 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
     if (now.steady < waits_since_ + poll_after()) follower->poll_at = now.steady + poll_after();
     follower->refusal_lasts = {};
     const std::uint64_t timed = std::clamp(last_unhurried_ + 1, follower->held + 1, held);
-    follower->slowest_ack = std::max(follower->slowest_ack, ack_timer_.age_of(timed, now.steady));
+    if (listens_)
+      follower->slowest_ack = std::max(follower->slowest_ack, ack_timer_.age_of(timed, now.steady));
   }
   // A replica says its count for each batch that is past a gap. If the missing one's ack could
   // wait, no poll would find that gap for long, though it holds the frontier.
@@ -319,6 +321,7 @@ void StreamWriter::on_row(NodeId from, const RowUpdate& update, Now now) {
   // The replicas of many writers trade their rows directly.
   if (!update.only_own && row.entries.size() < 2 * many_writers) follower->row_to_relay = row;
   follower->awaited = {update.awaited, update.awaited_next};
+  follower->busy = update.busy;
 }
 
 void StreamWriter::keep_row(const RowUpdate& update) {

@@ -103,6 +103,9 @@ class StreamWriter {
   // The least instant past that seal for which someone waits at a replica, or `end_of_time`.
   Instant awaited() const;
 
+  // Whether most replicas say that they are short of time. One that is can be passed.
+  bool are_replicas_busy() const { return std::ranges::count_if(followers_, &Follower::busy) >= 2; }
+
   // Whether a replica waits for a seal, though that may be on its way to it.
   bool is_awaited() const {
     return std::ranges::any_of(followers_,
@@ -156,6 +159,10 @@ class StreamWriter {
   void set_rest(Duration rest) { rest_ = rest; }
   void set_holder(SealHolder holder) { holder_ = holder; }
 
+  // Until its next turn has ended, messages may have lain unread, so no ack is timed.
+  void stop_listening() { listens_ = false; }
+  bool listens() const { return listens_; }
+
   // Closes the stream once every batch is acked. Send nothing more.
   void finish() { finishing_ = true; }
 
@@ -171,6 +178,7 @@ class StreamWriter {
     Duration refusal_lasts{};
     std::optional<Row> row_to_relay;
     std::array<Instant, 2> awaited{end_of_time, end_of_time};
+    bool busy = false;
     Duration slowest_ack{};  // Since the last batch.
   };
 
@@ -215,6 +223,7 @@ class StreamWriter {
   RowTable rows_;
   std::unique_ptr<RowTable> own_counts_;  // In a group of many streams: see `only_entry_of`.
   AckTimer ack_timer_;
+  bool listens_ = true;
   SendWindow window_;
 
   StreamId stream_{};

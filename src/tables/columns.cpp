@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/prefetch_ahead.h"
 #include "text/cells.h"
 #include "wire/narrow_column.h"
 
@@ -29,12 +30,19 @@ std::uint32_t size_of(ColumnType type, std::uint32_t bytes_size) {
   return type == boolean ? 1 : 4;
 }
 
-// NumPy does the same for its own arrays, from the same size.
-void prefer_huge_pages(std::uint8_t* bytes, std::size_t size) {
-  constexpr std::size_t size_min = 4 << 20;
-  if (size < size_min) return;
-  const std::size_t into_page = reinterpret_cast<std::uintptr_t>(bytes) % getpagesize();
-  madvise(bytes - into_page, size + into_page, MADV_HUGEPAGE);
+constexpr std::size_t huge_page_size = 2 << 20;
+
+// As `realloc`, which moves a large block's pages and not their contents. Huge pages take half the
+// time to touch first, and a gather misses the TLB less. NumPy asks for them too.
+std::uint8_t* regrown(std::uint8_t* bytes, std::size_t capacity) {
+  const bool is_large = capacity >= huge_page_size;
+  void* const grown = is_large && bytes == nullptr ? std::aligned_alloc(huge_page_size, capacity)
+                                                   : std::realloc(bytes, capacity);
+  if (grown == nullptr) throw std::bad_alloc();
+  auto* const first = static_cast<std::uint8_t*>(grown);
+  const std::size_t into_page = reinterpret_cast<std::uintptr_t>(first) % getpagesize();
+  if (is_large) madvise(first - into_page, capacity + into_page, MADV_HUGEPAGE);
+  return first;
 }
 
 // A stream's consumer takes each batch's columns and soon frees them. The heap would give those
@@ -80,7 +88,7 @@ class SpareBlocks {
  private:
   static constexpr std::size_t size_min = 128 << 10;
   static constexpr std::size_t size_max = 8 << 20;
-  static constexpr std::size_t bytes_max = 96 << 20;
+  static constexpr std::size_t bytes_max = 192 << 20;
 
   std::mutex mutex_;
   std::deque<Block> blocks_;  // Newest first.
@@ -120,12 +128,11 @@ void gather(const std::uint8_t* from, std::size_t size, std::span<const std::uin
   }
   with_width(size, [=]<class Bits>(Bits) {
     const std::size_t count = rows.size();
-#pragma GCC unroll 4
+#pragma GCC unroll 8
     for (std::size_t i = 0; i < count; ++i) {
       // Each sensor's rows are taken in turn, but there are too many for the processor to follow.
       const std::uint8_t* const value = from + rows[i] * sizeof(Bits);
-      // NOLINTNEXTLINE(*-int-to-ptr): it may lie past the end.
-      __builtin_prefetch(reinterpret_cast<void*>(std::bit_cast<std::uintptr_t>(value) + 64), 0, 2);
+      prefetch_ahead(value);
       store(to + i * sizeof(Bits), load<Bits>(value));
     }
   });
@@ -155,7 +162,6 @@ ColumnBytes::ColumnBytes(ColumnBytes&& other) noexcept
 
 ColumnBytes::~ColumnBytes() { SpareBlocks::all().give({bytes_, capacity_}); }
 
-// For a large block, realloc moves the pages and not their contents.
 void ColumnBytes::grow(std::size_t size) {
   const std::size_t capacity = std::bit_ceil(size + 1);
   if (const auto [spare, spare_size] = SpareBlocks::all().take(capacity); spare != nullptr) {
@@ -163,11 +169,8 @@ void ColumnBytes::grow(std::size_t size) {
     SpareBlocks::all().give({std::exchange(bytes_, spare), std::exchange(capacity_, spare_size)});
     return;
   }
-  void* grown = std::realloc(bytes_, capacity);
-  if (grown == nullptr) throw std::bad_alloc();
-  bytes_ = static_cast<std::uint8_t*>(grown);
+  bytes_ = regrown(bytes_, capacity);
   capacity_ = capacity;
-  prefer_huge_pages(bytes_, capacity_);
 }
 
 void Rows::clear() {

@@ -1,4 +1,5 @@
-// Prints pictures, ranges and the late log, as a table, CSV or JSON. docs/reading.md has examples.
+// Prints pictures, ranges and the late log, as a table, CSV or JSON. docs/using/reading.md has
+// examples.
 #pragma once
 
 #include "base/id_table.h"

@@ -135,10 +135,17 @@ Uptime GroupTier::tend(Now now, bool copying) {
     }
     attach({settings_.url, settings_.life, settings_.sources});
   }
-  // Until it has heard its group, it knows no local retention.
-  if (!worker_ || !settings_version_) return never;
-
+  if (!worker_) return never;
   const Timing& timing = seat_.host->timing;
+  // Until it has heard its group, it knows no local retention, and so runs no round that would end
+  // an outage. Yet the group may be waiting for a peer to copy an evicted file from here.
+  if (!settings_version_) {
+    if (now.steady < next_round_) return never;
+    next_round_ = now.steady + timing.round_pause;
+    files_->forget_outage();
+    return never;
+  }
+
   for (Uptime* since : {&unobstructed_at_, &caught_up_at_, &cut_moved_at_})
     *since = std::min(*since, now.steady);
   capture_if_due(now);

@@ -85,6 +85,11 @@ Error TierFiles::note_outage(std::string_view why) {
       Error{ErrorCode::unavailable, fmt::format("the tier {} cannot be read: {}", url_, why)});
 }
 
+void TierFiles::forget_outage() {
+  const std::lock_guard lock(mutex_);
+  outage_.reset();
+}
+
 void TierFiles::note_manifest(const Need& kept) {
   const std::lock_guard lock(mutex_);
   outage_.reset();

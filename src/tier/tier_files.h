@@ -24,6 +24,7 @@ class TierFiles final : public storage::RemoteFiles,
 
   // After one failure reads fail at once, until a round has reached the tier again.
   Error note_outage(std::string_view why);
+  void forget_outage();
   void note_manifest(const Need& kept);
 
  private:

@@ -25,7 +25,7 @@ Result<> serve_changes(Call& call) {
   for (;;) {
     const std::optional<ChangeBatch> batch = TRY(feed->next());
     if (!batch) return {};
-    TRY(write_batch(*batch, read.notation, is_long,
+    TRY(write_batch(*batch, doubts_in(*batch, *read.reader), read.notation, is_long,
                     std::bind_front(&Response::write, &call.response)));
     TRY(call.response.flush());
   }

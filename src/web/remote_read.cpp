@@ -1,4 +1,4 @@
-// The page that a Prometheus reads from. docs/dashboards.md describes it.
+// The page that a Prometheus reads from. docs/using/dashboards.md describes it.
 #include "text/time_text.h"
 #include "web/prometheus/samples.h"
 #include "web/routes.h"
@@ -59,7 +59,7 @@ Result<std::optional<Millis>> take_lookback(Query& query) {
 
 Result<> answer_selectors(Call& call) {
   const std::vector<Selector> selectors = TRY(receive_selectors(call.response));
-  for (const char* name : {"with_late", "revision", "format"}) {
+  for (const char* name : {"with_late", "revision", "format", "follow_devices"}) {
     if (call.query.has(name)) return fail(ErrorCode::usage, "this page takes no `{}`", name);
   }
   const std::optional<Millis> lookback = TRY(take_lookback(call.query));

@@ -1,4 +1,4 @@
-// The pages of `freezeframe serve`. docs/http.md describes them.
+// The pages of `freezeframe serve`. docs/using/http.md describes them.
 #pragma once
 
 #include "web/call.h"
@@ -18,6 +18,7 @@ Result<> serve_late(Call& call);
 Result<> serve_summary(Call& call);
 Result<> serve_events(Call& call);
 Result<> serve_gaps(Call& call);
+Result<> serve_quality(Call& call);
 Result<> serve_digest(Call& call);
 Result<> serve_verify(Call& call);
 

@@ -220,6 +220,7 @@ struct RowUpdate {
   bool only_own = false;  // The row is from `only_entry_of`, for this writer's stream.
   bool in_force = false;  // The sender has seen that the row's epoch is (D4). It need not say so.
   bool wants_seals = false;  // For a peer: send each row that seals more, for a while, unasked.
+  bool busy = false;  // For a writer: the sender is short of time, so fewer batches would help.
 };
 
 struct Fetch {

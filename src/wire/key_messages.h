@@ -180,6 +180,7 @@ struct AskWriter {
   Slot slot{};
   // For that writer too, and alone: the sensors that its standby has not given up, in order.
   std::optional<std::vector<SensorRun>> awaited;
+  Instant awaited_at = beginning_of_time;  // The standby had read its sources through then.
 };
 
 struct WriterNews {
@@ -208,6 +209,10 @@ struct WriterNews {
   bool stalled = false;          // The writer gets no acks, so its stream may be closed.
   std::vector<Uptime> lost_for;  // The `arrived` of the question about each that is lost.
   Term term;                     // In which the writer's stream is open.
+
+  // Alone, in answer to a standby's: the same of the writer.
+  std::optional<std::vector<AskWriter::SensorRun>> awaited;
+  Instant awaited_at = beginning_of_time;
 };
 
 // A standby keeps only the records past the frontier.

@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t line_words = 8;  // In a line of the cache.
 
+constexpr std::size_t usual_head_size = 16;
+constexpr std::size_t heads_ahead = 512;
+
 VECTORISED void widen_heads(std::span<const NarrowColumn, head::columns> columns, std::size_t size,
                             std::size_t first, std::size_t count, Sheet::Heads& heads) {
   // The columns are too short for the processor to foresee, and have often left the cache.
@@ -51,6 +54,10 @@ bool Sheet::get(codec::Reader& in) {
   streaks_ = in.next<std::uint32_t>();
   if (streaks_ == 0 || streaks_ > records_) return false;
   values_ = in.take(records_ * values_size_).data();
+  // Each column's width tells where the next begins, so in a cold batch their misses would queue.
+  const ByteSpan heads = codec::Reader(in).take(
+      std::min(in.left(), usual_head_size * std::min(streaks_, heads_ahead)));
+  for (std::size_t at = 0; at < heads.size(); at += 8 * line_words) __builtin_prefetch(&heads[at]);
   for (std::size_t column = 0; column < columns_.size(); ++column) {
     if (!columns_[column].get(in, streaks_, column < head::seq ? 4 : 8)) return false;
   }

@@ -1,4 +1,5 @@
-// InfluxDB's line protocol, and the sensors that its fields become. docs/scada.md has the rules.
+// InfluxDB's line protocol, and the sensors that its fields become. docs/using/scada.md has the
+// rules.
 #pragma once
 
 #include <optional>

@@ -107,8 +107,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::set<std::uint64_t> read = read_back(spool, site.workers);
   CHECK(size > 1 || read.size() == records, "a sound spool has every record");
 
-  const char* marker = killed ? Spool::marker_path : Spool::stopped_marker_path;
-  if (replaced || leaves_no_trace(files, sound, marker, Spool::witness_path)) return 0;
+  const char* marker = killed ? MarkerFiles::running : MarkerFiles::stopped;
+  if (replaced || leaves_no_trace(files, sound, marker, MarkerFiles::witness)) return 0;
   const std::optional<GatewayStatus::Span>& span = context.counts.lost_span;
   std::uint64_t missing = 0;
   for (std::uint64_t seq = 0; seq < records; ++seq) {

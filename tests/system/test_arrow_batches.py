@@ -37,3 +37,27 @@ def test_all_but_the_last_batch_of_a_range_have_one_size(trio: Cluster, with_tex
         if texts and long == "true":
             assert [text for batch in batches for text in batch["value:text"].to_pylist()
                     if text is not None] == texts
+
+
+def test_each_of_many_rows_has_its_sensors_name(trio: Cluster) -> None:
+    pytest.importorskip("pyarrow", reason="Debian has no Arrow")
+    trio("dataset", "create", "d", "--archive")
+    names = np.array(["abcdefghij"[size % 10] * size for size in (1, 15, 16, 17, 32, 33, 64)])
+    wanted = names[np.random.default_rng(1).integers(len(names), size=5000)].tolist()
+    store = ff.connect(trio.file, warn=False)
+    with store.writer(dataset="d") as writer:
+        writer.append_many(wanted, {"v": 1.0}, time=START + np.arange(1, len(wanted) + 1) * MS)
+    trio("dataset", "finish", "d")
+    records = store.range(START, START + len(wanted) * MS, dataset="d")
+    table = records.to_arrow()
+    table.validate(full=True)
+    assert table["sensor"].to_pylist() == wanted
+    assert records.to_pandas()["sensor"].tolist() == wanted
+
+
+def test_a_column_of_names_that_threads_share_is_whole() -> None:
+    pyarrow = pytest.importorskip("pyarrow", reason="Debian has no Arrow")
+    names = np.array(["", "é", "a" * 16, "b" * 17, "c" * 40], object)
+    codes = np.random.default_rng(1).integers(len(names), size=2_200_001)
+    column = ff.Table({"name": ff.table.Labels(codes, names)}).to_arrow()["name"]
+    assert column.equals(pyarrow.chunked_array([pyarrow.array(names).take(codes)]))

@@ -36,16 +36,25 @@ def test_a_frontier_that_a_slow_clock_has_stalled_keeps_no_record_out(
 
 
 def test_a_slow_machine_with_one_of_two_nodes_backs_up_the_present(
-        trio: Cluster, tmp_path: Path) -> None:
+        trio: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+    """The slow node goes by the time that the group has kept, while a writer bears that out."""
     trio("replace", "--after", "never")
     clock = own_clock(trio, 0)
     trio("dataset", "set", "live", "--lateness", "3s")
-    loaded(trio, sensors=5, rate=50)
+    load = loaded(trio, sensors=5, rate=50)
     clock.set(-3600)
     trio.kill(2)
     eventually(lambda: "behind the time" in trio("status", expect=None).stdout)
-    stamp = Script(trio).save("relay")
+    script = Script(trio)
+    stamp = script.save("relay", 6)
     assert trio.json("backup", "--to", tmp_path / "vault", "--json", env=clock.env)["at"] >= stamp
+
+    script.save("relay", 7)
+    for writer in load, script.process:
+        writer.kill()
+    eventually(lambda: "behind a peer" in trio("status", expect=None).stdout)
+    assert "'live' was stalled" in trio("backup", "--to", tmp_path / "vault", env=clock.env).stderr
+    assert values_restored(make_cluster, tmp_path / "vault", "relay") == [6, 7]
 
 
 def test_a_group_that_has_gone_far_past_a_stalled_one_is_backed_up(

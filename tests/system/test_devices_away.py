@@ -60,7 +60,7 @@ def test_a_device_that_is_away_delays_no_picture_unless_it_is_never_given_up(
 def test_a_pair_gives_up_a_device_that_neither_hears(
         trio: Cluster, make_device: Callable[..., Device]) -> None:
     north, south = make_device(), make_device(station="South")
-    text = 'slot = "pair"\nstandby = true\ngive_up_after = "1s"\n' + listed(north, south)
+    text = 'slot = "pair"\nstandby = true\n' + listed(north, south)
     pair = [start(trio, text), Gateway(trio, text, "standby")]
     wait_for_frames(south)
     south.close()

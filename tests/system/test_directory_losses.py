@@ -50,6 +50,16 @@ def test_no_id_is_given_while_a_group_that_may_know_it_is_down(cluster: Cluster)
     assert [row["stamp"] for row in rows(cluster, *read, "--sensors", "lost-1")] == [stamp]
 
 
+def test_the_removal_of_a_group_is_taken_back(cluster: Cluster) -> None:
+    """Readers may have stopped asking it, so no sensor may begin there."""
+    save(cluster, "first")
+    cluster("dataset", "create", "other", "--groups", 2)  # So the removed one keeps its nodes.
+    copy_directory(cluster)
+    cluster("rebalance", "--remove-groups", 1)
+    put_directory_back(cluster)
+    eventually(lambda: cluster.json("status", "--json")["groups"][1]["removed"])
+
+
 def test_the_id_of_a_sensor_that_no_stream_has_claimed_is_not_given_again(trio: Cluster) -> None:
     """Its records may be in a spool."""
     save(trio, "first")

@@ -1,10 +1,13 @@
 """Emptying nodes and removing groups, under load."""
 
+import contextlib
+import time
 from pathlib import Path
 from typing import Any
 
 from harness import Cluster, eventually
-from nodes import kill_nodes, start_nodes, state_of, status
+from nodes import kill_nodes, paused, start_nodes, state_of, status
+from python_package import freezeframe as ff
 from steady_load import SteadyLoad
 from test_spreading import MakeMachines, make_machines
 from usage import (MakeCluster, digest, digests, group_of, import_text, nanos, now, picture, place,
@@ -112,6 +115,36 @@ def test_removed_groups_keep_their_answers_and_free_their_nodes(
     new("restore", "--from", tmp_path / "vault")
     assert digest(new, instant) == answer
     assert [each["removed"] for each in status(new)["groups"]] == [False, True, True]
+
+
+def test_a_running_reader_does_without_a_removed_group(cluster: Cluster) -> None:
+    for sensor in ("quiet", "retired"):
+        place(cluster, sensor, 1)
+        instant = save(cluster, sensor, 5)
+    cluster("sensors", "retired", "--retire")
+    answer = digest(cluster, instant)
+    store = ff.connect(cluster.file, warn=False)
+
+    def read(wait: str = "30s") -> list[list[str]]:
+        return [sorted(store.at(time.time_ns(), wait=wait, sensors=each)["sensor"])
+                for each in (None, "s*", "still")]
+
+    store.at(time.time_ns(), wait="30s")
+    # A node that has a live group too keeps its replica, so these three keep the removed one.
+    cluster("dataset", "create", "other", "--groups", 2)
+    cluster("rebalance", "--remove-groups", 1)
+    assert digest(cluster, instant) == answer
+    cluster("sensors", "quiet", "--rename", "still")
+    expected = [["retired", "still"], ["still"], ["still"]]
+    assert read() == expected
+
+    def reads_without_it() -> bool:
+        assert read() == read() == expected
+        with paused(cluster, 3, 4, 5), contextlib.suppress(ff.Error):
+            return read("1s") == expected
+        return False
+
+    eventually(reads_without_it)
 
 
 def test_the_audit_lists_credentials(make_cluster: MakeCluster) -> None:

@@ -90,6 +90,28 @@ def test_a_bad_value_is_nan(trio: Cluster) -> None:
     assert np.array_equal(matrix.values[:, 0], [1, np.nan, 3], equal_nan=True)
 
 
+def test_stored_runs_give_what_their_records_do(cluster: Cluster) -> None:
+    """With a derived channel, a matrix is made from records."""
+    cluster("dataset", "create", "d", "--archive")
+    random, records = np.random.default_rng(2), []
+    for name, rate in ("as the rows", 30), ("faster", 100), ("slower", 7), ("no rate", 0):
+        cluster("sensors", name, "--add", "on:bool,v,w:float32", "--rate", rate, "--dataset", "d")
+        times = START + np.arange(60 * (rate or 9)) * SECOND // (rate or 9)
+        records += [{"sensor": name, "time": f"@{at}", "values": {"on": True, "v": n, "w": -n},
+                     "flags": ["bad_data"] * int(random.random() < 0.05)}
+                    for n, at in enumerate(times.tolist()) if random.random() < 0.8]
+    assert {each["status"] for each in write(cluster, *records, args=("--dataset", "d"))} == {
+        "saved"}
+    cluster("dataset", "finish", "d")
+    store, span = ff.connect(cluster.file, warn=False), (START + 990 * MS, START + 61 * SECOND)
+    for channel in "v", "w", "*":
+        direct = store.matrix(*span, channel, 30, dataset="d")
+        derived = store.matrix(*span, channel, 30, dataset="d", derive="x = v")
+        columns = [place for place, name in enumerate(derived.sensors) if not name.endswith("/x")]
+        assert np.array_equal(direct, derived.values[:, columns], equal_nan=True)
+        assert 0.1 < np.isnan(direct).mean() < 0.3
+
+
 def test_arrow_has_a_long_one_in_parts(trio: Cluster, store: Any) -> None:
     pyarrow = pytest.importorskip("pyarrow", reason="Debian has no Arrow")
     start = START - 465 * SECOND  # The first part ends among the records.

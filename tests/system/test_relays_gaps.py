@@ -189,6 +189,25 @@ def test_a_relay_that_falls_silent_between_two_imports_is_named(trio: Cluster) -
         "P1CTRL/LLN0$GO$Trip"}
 
 
+@pytest.mark.parametrize("backwards", [False, True])
+@pytest.mark.parametrize("heard, other, count", [
+    (range(10), 2, 1), ([*range(10), *range(20, 30)], 2, 1), (range(30), 2, 0), (range(10), 3, 0)],
+    ids=["silent", "returns", "sound", "another network"])
+def test_its_last_state_is_in_doubt(trio: Cluster, backwards: bool, heard: Container[int],
+                                    other: int, count: int) -> None:
+    # Each relay begins the later part with a change, or the parts could not come backwards.
+    changed = {1: next((n for n in range(10, 30) if n in heard), 0), other: 10}
+    later = write_capture(trio.dir / "later.pcap", [
+        (START + n * SECOND, goose(START + at * SECOND, 2, breaker(False), 2000, sender=sender))
+        for n in range(10, 30) for sender, at in changed.items() if sender == other or n in heard])
+    parts = [capture(trio, range(10), heard), later]
+    trio("import", parts[backwards], "--dataset", "a", "--keep-open")
+    trio("import", parts[not backwards], "--dataset", "a")
+    notice = trio("at", f"@{START + 15 * SECOND}", "--dataset", "a").stderr
+    assert notice.count("1 sensor may have wrong values") == notice.count("P1CTRL") == count
+    assert notice.count("may have wrong values") == count
+
+
 def test_a_relay_that_a_later_part_in_the_archive_lacks_is_named(trio: Cluster) -> None:
     trio("import", capture(trio, range(10, 30), [], other=3), "--dataset", "a", "--keep-open")
     named = relays_named(trio, capture(trio, range(10), range(10)), "--dataset", "a")

@@ -127,6 +127,29 @@ def test_a_change_just_before_a_device_is_let_go_is_marked(trio: Cluster, how: s
     assert unmarked_values(trio) <= {VOLTS}
 
 
+@pytest.mark.parametrize("answers_again", [True, False])
+def test_a_slow_answer_vouches_only_for_the_time_of_its_own_request(trio: Cluster,
+                                                                    answers_again: bool) -> None:
+    with Silent() as device:
+        gateway = Gateway(trio, entry(device, "3s"))
+        device.pass_some()
+        answer = device.describe
+        made: list[bytes] = []
+
+        def one_request_behind() -> bytes:
+            made.append(answer())
+            return b"".join(made[:2 if answers_again else 1]) if len(made) == 2 else b""
+
+        device.describe = one_request_behind
+        eventually(lambda: made)
+        device.scale = 4
+        device.pass_some(30)
+        gateway.stop()
+        doubted(trio)
+    assert VOLTS // 2 in map(magnitude, final_records(trio, "--with-late"))
+    assert unmarked_values(trio) <= {VOLTS}
+
+
 @pytest.mark.parametrize("how", ["stop", "reload"])
 def test_a_device_that_answers_as_before_is_let_go_with_no_doubt(trio: Cluster, how: str) -> None:
     with Silent() as device:

@@ -73,6 +73,8 @@ def test_every_way_of_reading_gives_a_notice(trio: Cluster, quiet: Quiet, tmp_pa
         assert store.range(at - PERIOD_NS, at).sensors_in_doubt == names
         assert store.at(at).sensors_in_doubt == names
         assert site.headers("export", t0=t0, t1=t1)[HEADER] == str(count)
+        changes = trio("changes", "--from", t0, "--to", t1, "--json").stdout
+        assert changes.count('"in_doubt": ["North"]') == count
         other, south = 'of("North", frequency) > 0', ("--sensors", "South")
         assert site.headers("events", t0=t0, t1=t1, sensors="South",
                             where=other)[HEADER] == str(count)
@@ -81,6 +83,7 @@ def test_every_way_of_reading_gives_a_notice(trio: Cluster, quiet: Quiet, tmp_pa
         for command in (["events", t0, t1, *south, "--where", other],
                         ["at", t1, *south, "--derive", f"up = {other}"],
                         ["at", t1], ["range", t0, t1], ["summary", t0, t1],
+                        ["changes", "--from", t0, "--to", t1],
                         ["export", t0, t1, "--out", f"{tmp_path}/files-{at}"],
                         ["export", t0, t1, "--bundle", f"{tmp_path}/bundle-{at}"]):
             assert (NOTICE in trio(*command).stderr) == bool(names), command
@@ -107,6 +110,7 @@ def test_so_does_every_replay_and_python_warns(trio: Cluster, quiet: Quiet) -> N
         watch = trio("watch", "--rate", RATE, "--from", f"@{before}", "--count", 2)
         assert watch.stderr.count(NOTICE) == is_wrong
         for read in (lambda: store.at(at), lambda: store.range(before, at),
+                     lambda: list(store.changes(start=before, to=at)),
                      lambda: next(store.subscribe(RATE, after=before))):
             assert (NOTICE in "".join(warnings_of(read))) == is_wrong
 

@@ -1,4 +1,5 @@
-// Backups of a whole cluster, and restoring one into a new cluster. docs/backup.md tells how.
+// Backups of a whole cluster, and restoring one into a new cluster. docs/operating/backup.md tells
+// how.
 #pragma once
 
 #include <filesystem>

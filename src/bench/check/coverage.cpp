@@ -7,16 +7,14 @@ constexpr unsigned majority = replicas_read_back / 2 + 1;
 
 }  // namespace
 
-void Coverage::settle(const Slot& slot, Outcome outcome) {
+void Coverage::settle(const Slot& slot, Outcome outcome, Elapsed now) {
   Tally& tally = open_.at(slot);
-  if (outcome == Outcome::given) ++tally.given;
+  if (outcome == Outcome::given && ++tally.given == majority) tally.given_at = now;
   if (outcome == Outcome::not_asked) tally.not_asked = true;
   if (++tally.settled < replicas_read_back) return;
   count(slot, tally, missed_);
   open_.erase(slot);
 }
-
-bool Coverage::majority_gave(const Slot& slot) const { return open_.at(slot).given >= majority; }
 
 std::optional<Elapsed> Coverage::oldest() const {
   if (open_.empty()) return {};

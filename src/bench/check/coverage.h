@@ -34,9 +34,10 @@ class Coverage {
   void plan(const Slot& slot) { open_[slot]; }
 
   // Once for each replica.
-  void settle(const Slot& slot, Outcome outcome);
+  void settle(const Slot& slot, Outcome outcome, Elapsed now);
 
-  bool majority_gave(const Slot& slot) const;
+  // When a majority had given it, if one has.
+  std::optional<Elapsed> given_at(const Slot& slot) const { return open_.at(slot).given_at; }
 
   // The start of the first slot that is not settled.
   std::optional<Elapsed> oldest() const;
@@ -50,6 +51,7 @@ class Coverage {
     unsigned settled = 0;
     unsigned given = 0;
     bool not_asked = false;
+    std::optional<Elapsed> given_at;
   };
 
   void count(const Slot& slot, const Tally& tally, MissedReadBacks& missed) const;

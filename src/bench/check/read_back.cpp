@@ -24,9 +24,10 @@ constexpr Duration task_spacing_min = 200us;
 // A link may carry less than that. So many tasks are 5 MB, which the readers' answers queue behind.
 constexpr int in_flight_wanted = 12;
 
-// A replica that is down is asked again until the records expire or are this old, or much longer
-// if no majority has given them. The checker must remember them for as long.
-constexpr Duration age_max = 6s;
+// A replica that is down is asked again until the records expire, or for this long after the other
+// two gave them. Their age is no measure, since a backlog may be older than that when it is stable.
+// With no majority it goes on for much longer. The checker must remember them for as long.
+constexpr Duration last_replica_wait = 6s;
 constexpr Duration unchecked_age_max = 60s;
 constexpr Duration retry_pause = 100ms;
 
@@ -60,6 +61,13 @@ void ReadBack::on_fault(std::size_t group, Elapsed time) {
   const std::lock_guard lock(mutex_);
   faults_.emplace(time, group);
   coverage_.on_fault(group);
+}
+
+Hold ReadBack::count_on_a_hold(Elapsed time) {
+  const Duration reach = around_a_fault + slot_;
+  const std::lock_guard lock(mutex_);
+  held_.push_back({time - reach, time + reach});
+  return {context_.ids.origin() + time - reach, context_.ids.origin() + time + reach};
 }
 
 void ReadBack::on_death(const Death& death) {
@@ -103,12 +111,12 @@ void ReadBack::run(const std::stop_token& stop) {
       if (retries_.empty()) due = std::max(due, planned_until_ + slot_ + settling);
       continue;
     }
-    const bool urgent = !task->asked && now - task->slot.from > retention() / 2;
+    const bool urgent = !task->asked && now - task->slot.from > task->retention / 2;
     // A busy machine wakes this thread late. That must not slow it, or records would expire unread.
     due = std::max(due, now - settling) +
           std::max(urgent ? spacing / 2 : spacing, spacing_for_the_link());
     if (context_.checker.swamped()) {
-      retry_or_give_up({task->slot, task->replica}, false);
+      retry_or_give_up({task->slot, task->replica, false, task->retention}, false);
     } else {
       send(*task);
     }
@@ -149,7 +157,7 @@ void ReadBack::plan_slot() {
     const bool sampled = phase - std::floor(phase) < share_;
     if (groups_[group]->empty() || !(sampled || wanted[group])) continue;
     for (unsigned replica = 0; replica < replicas_read_back; ++replica) {
-      fresh_.push_back({{from, group}, replica});
+      fresh_.push_back({{from, group}, replica, false, retention_at(from)});
     }
     coverage_.plan({from, group});
   }
@@ -182,7 +190,7 @@ void ReadBack::send(Task task) {
   options.wait += context_.fleet[answer.sensors->front()].kind().lateness.value_or(0ns);
   const Instant from = context_.ids.origin() + task.slot.from;
   // A first try that comes only after the records may have expired says nothing of the replica.
-  task.asked |= context_.now() - task.slot.from < retention();
+  task.asked |= context_.now() - task.slot.from < task.retention;
   readers_.at(task.replica)
       ->async_range(from, from + slot_, options,
                     std::bind_front(&ReadBack::on_result, this, task, answer));
@@ -205,7 +213,7 @@ void ReadBack::on_result(const Task& task, Answer answer, Result<Records> record
   answer.records = std::make_shared<Records>(std::move(*records));
   context_.checker.submit(std::make_shared<Answer>(std::move(answer)));
   const std::lock_guard lock(mutex_);
-  coverage_.settle(task.slot, Coverage::Outcome::given);
+  coverage_.settle(task.slot, Coverage::Outcome::given, now);
 }
 
 void ReadBack::retry_or_give_up(const Task& task, bool gone) {
@@ -216,18 +224,22 @@ void ReadBack::retry_or_give_up(const Task& task, bool gone) {
 }
 
 bool ReadBack::is_too_old(const Task& task, Elapsed now) const {
-  const bool may_do_without = task.asked && coverage_.majority_gave(task.slot);
-  const Duration patience = may_do_without ? std::min(age_max, retention()) : unchecked_age_max;
-  return now - task.slot.from >= patience;
+  const std::optional<Elapsed> given_at = coverage_.given_at(task.slot);
+  return now - task.slot.from >= unchecked_age_max ||
+         (task.asked && given_at && now - *given_at >= std::min(last_replica_wait, task.retention));
 }
 
 void ReadBack::give_up(const Task& task) {
   using Outcome = Coverage::Outcome;
-  coverage_.settle(task.slot, task.asked ? Outcome::withheld : Outcome::not_asked);
+  coverage_.settle(task.slot, task.asked ? Outcome::withheld : Outcome::not_asked, context_.now());
 }
 
-Duration ReadBack::retention() const {
-  return context_.fleet.scenario().cluster.retention.value_or(forever);
+// Of the slot that starts then.
+Duration ReadBack::retention_at(Elapsed time) const {
+  const bool is_held = std::ranges::any_of(held_, [&](const Between<Elapsed>& span) {
+    return span.least <= time && time + slot_ <= span.most;
+  });
+  return is_held ? forever : context_.fleet.scenario().cluster.retention.value_or(forever);
 }
 
 }  // namespace freezeframe::bench

@@ -6,6 +6,7 @@
 
 #include "bench/check/coverage.h"
 #include "bench/load/simulated_reader.h"
+#include "wire/epoch.h"
 
 namespace freezeframe::bench {
 
@@ -22,6 +23,10 @@ class ReadBack {
   // Thread-safe. Call it when the fault starts or ends.
   void on_fault(std::size_t group, Elapsed time);
 
+  // Thread-safe. Gives the span that is read back for a fault at that time, which the caller is to
+  // hold. It is then asked for however old it is.
+  Hold count_on_a_hold(Elapsed time);
+
   // Thread-safe. For a death that no event planned: reads back what that gateway never reported.
   void on_death(const Death& death);
 
@@ -37,6 +42,7 @@ class ReadBack {
     Coverage::Slot slot;
     unsigned replica = 0;
     bool asked = false;  // While the records were retained, and not put off since.
+    Duration retention = forever;
     Elapsed sent{};
 
     std::pair<std::size_t, unsigned> seat() const { return {slot.group, replica}; }
@@ -52,7 +58,7 @@ class ReadBack {
   void retry_or_give_up(const Task& task, bool gone);
   bool is_too_old(const Task& task, Elapsed now) const;
   void give_up(const Task& task);
-  Duration retention() const;
+  Duration retention_at(Elapsed time) const;
 
   std::vector<Selection> groups_;
   ReadContext context_;
@@ -63,6 +69,7 @@ class ReadBack {
   mutable std::mutex mutex_;
   Elapsed planned_until_{};
   std::multimap<Elapsed, std::size_t> faults_;
+  std::vector<Between<Elapsed>> held_;
   std::deque<Task> fresh_;
   std::multimap<Elapsed, Task> retries_;                       // By when they are due.
   std::map<std::pair<std::size_t, unsigned>, int> in_flight_;  // By seat.

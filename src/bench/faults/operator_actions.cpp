@@ -15,6 +15,7 @@ OperatorActions::OperatorActions(Stage stage)
       begin(strike);
       return Result<>{};
     });
+    if (event_of(strike).fault == Fault::burst) hold_the_ends_of(strike);
   }
   const Between<Duration> offset = stage_.fleet.scenario().cluster.clock_offset;
   if (offset.least == 0ns && offset.most == 0ns) return;
@@ -53,11 +54,30 @@ void OperatorActions::begin(const Strike& strike) {
       return {};
     });
   }
-  tell_the_read_back(strike);
+  // The sensors keep to the plan, and a burst may keep this thread from its core.
+  if (fault == Fault::burst) {
+    for (const Elapsed time : {strike.when.from, strike.when.until})
+      tell_the_read_back(strike, time);
+    return;
+  }
+  tell_the_read_back(strike, stage_.schedule.now());
   stage_.schedule.at(strike.when.until, [this, &strike] {
-    tell_the_read_back(strike);
+    tell_the_read_back(strike, stage_.schedule.now());
     return Result<>{};
   });
+}
+
+// A burst may fill the machine on purpose. Ranges then give way to live work, for longer than a
+// short retention keeps their records. The holds of a burst that recurs would pile up.
+void OperatorActions::hold_the_ends_of(const Strike& burst) {
+  if (event_of(burst).every > 0s || !stage_.fleet.scenario().cluster.retention) return;
+  for (const Elapsed time : {burst.when.from, burst.when.until}) {
+    if (time > stage_.fleet.scenario().end()) continue;
+    operate([&admin = stage_.admin, span = stage_.read_back.count_on_a_hold(time)]() -> Result<> {
+      TRY(admin.add_hold({"live", span.from, span.to, "to be read back"}));
+      return {};
+    });
+  }
 }
 
 void OperatorActions::tell_the_checker(const Strike& strike) {
@@ -139,7 +159,7 @@ std::vector<Outage> OperatorActions::outages_of(const Strike& strike) const {
   return outages;
 }
 
-void OperatorActions::tell_the_read_back(const Strike& strike) {
+void OperatorActions::tell_the_read_back(const Strike& strike, Elapsed time) {
   const Event& event = event_of(strike);
   std::vector<SensorIndex> sensors;
   if (event.target == Target::sensors) sensors = stage_.fleet.matching(event.sensors);
@@ -155,7 +175,7 @@ void OperatorActions::tell_the_read_back(const Strike& strike) {
     const GroupId home = live.find(stage_.ids.all()[sensor])->home();
     groups.insert(std::ranges::find(groups_, home) - groups_.begin());
   }
-  for (const std::size_t group : groups) stage_.read_back.on_fault(group, stage_.schedule.now());
+  for (const std::size_t group : groups) stage_.read_back.on_fault(group, time);
 }
 
 // An operator's commands block, so they run beside the schedule.

@@ -42,7 +42,8 @@ class OperatorActions {
   void tell_the_checker(const Strike& strike);
   std::vector<Outage> outages_of(const Strike& strike) const;
   Outage span_of(const Strike& strike) const;
-  void tell_the_read_back(const Strike& strike);
+  void hold_the_ends_of(const Strike& burst);
+  void tell_the_read_back(const Strike& strike, Elapsed time);
   void operate(std::function<Result<>()> operation);
 
   Stage stage_;

@@ -1,4 +1,5 @@
-// The language of derived channels and conditions, as text and as a tree. docs/derived.md has it.
+// The language of derived channels and conditions, as text and as a tree. docs/using/derived.md has
+// it.
 #pragma once
 
 #include <string>

@@ -30,7 +30,19 @@ void ClockDoubts::widen(Spans& spans, const ClockDoubt& doubt) {
 
 void ClockDoubts::on_adopted(SensorId sensor) {
   sensors_.push_back(sensor);
-  if (told_) widen(found_, {sensor, told_->from, told_->to});
+  if (!told_) return;
+  widen(found_, {sensor, told_->from, told_->to});
+  need_kept_by(beginning_of_time);
+}
+
+void ClockDoubts::need_kept_by(Instant clock) {
+  if (!keeper_ || found_.empty()) return;
+  found_needed_at_ = std::min(found_needed_at_, clock);
+  keeper_();
+}
+
+bool ClockDoubts::holds_records() const {
+  return may_be_disputed_ || context_.clock >= std::min(found_needed_at_, taken_needed_at_);
 }
 
 void ClockDoubts::on_reading(const OwnClock& clock, const OwnClock::Reading& reading) {
@@ -38,6 +50,7 @@ void ClockDoubts::on_reading(const OwnClock& clock, const OwnClock::Reading& rea
     standing_ = Standing::borne_out;
     return;
   }
+  may_be_disputed_ = keeper_ && clock.may_be_disputed();
   if (!provisional_.empty() && clock.confirmed()) settle_provisional();
   // A script's records have the times of its wall clock. So they are false if that drifts away and
   // takes this clock along, but not if this clock alone was wrong, and is set right.
@@ -65,9 +78,12 @@ void ClockDoubts::on_dispute(Uptime since, Duration moved) {
   const Instant from = context_.clock_at(since) - std::max(moved, 0ns) -
                        context_.dataset->longest_lateness() - stamp_slack;
   const Instant until = context_.clock - std::min(moved, 0ns) + context_.dataset->max_skew;
-  if (told_ && told_->from <= from + stamp_slack && until + ahead / 2 <= told_->to) return;
+  const bool goes_on = told_ && told_->from <= from + stamp_slack;
+  if (goes_on && until + ahead / 2 <= told_->to) return;
+  const Instant needed_at = goes_on ? told_->to - context_.dataset->max_skew : beginning_of_time;
   told_ = ClockDoubt{.from = from, .to = until + ahead};
   for (const SensorId sensor : sensors_) widen(found_, {sensor, told_->from, told_->to});
+  need_kept_by(needed_at);
 }
 
 void ClockDoubts::settle_provisional() {
@@ -117,7 +133,13 @@ void ClockDoubts::on_left(const SpoolBody& body, const Hindsight& known) {
   }
 }
 
+void ClockDoubts::hand_to(ClockedSource& source) {
+  if (taken_needed_at_ != end_of_time && source.has_kept_doubts()) on_kept();
+  if (!found_.empty()) source.on_doubts(take());
+}
+
 std::vector<ClockDoubt> ClockDoubts::take() {
+  taken_needed_at_ = std::min(taken_needed_at_, std::exchange(found_needed_at_, end_of_time));
   std::vector<ClockDoubt> doubts;
   doubts.reserve(found_.size());
   for (const auto& [sensor, doubt] : std::exchange(found_, {}))

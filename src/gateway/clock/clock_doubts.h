@@ -1,7 +1,9 @@
 // The spans in which a gateway has judged or timed records by a clock that the nodes do not bear
 // out. The records keep their verdicts, and the spans go to their sensors' tag `in_doubt`.
+// A kill must not leave a record without its mark, so records wait until their span is kept.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -32,8 +34,19 @@ class ClockDoubts {
   // An entry of an earlier run's spool, before its arrivals are dated.
   void on_left(const SpoolBody& body, const Hindsight& known);
 
-  bool any() const { return !found_.empty(); }
   std::vector<ClockDoubt> take();
+
+  // The keeper is called when there is a span of a dispute to take. With none, no record waits.
+  void set_keeper(std::function<void()> keeper) { keeper_ = std::move(keeper); }
+
+  // All that has been taken would now outlast a kill.
+  void on_kept() { taken_needed_at_ = end_of_time; }
+
+  // Does both for a source. Call it in each turn.
+  void hand_to(ClockedSource& source);
+
+  // Whether a record that was judged now might be in a span that is not kept yet.
+  bool holds_records() const;
 
  private:
   enum class Standing : std::uint8_t {
@@ -46,6 +59,7 @@ class ClockDoubts {
 
   static void widen(Spans& spans, const ClockDoubt& doubt);
   void on_dispute(Uptime since, Duration moved);
+  void need_kept_by(Instant clock);
   void settle_provisional();
 
   const Context& context_;
@@ -63,6 +77,12 @@ class ClockDoubts {
   Instant provisional_most_ = beginning_of_time;
 
   Spans found_;
+
+  std::function<void()> keeper_;
+  bool may_be_disputed_ = false;
+  // When the clock gets here, records wait for the spans that are yet to be taken, or to be kept.
+  Instant found_needed_at_ = end_of_time;
+  Instant taken_needed_at_ = end_of_time;
 };
 
 }  // namespace freezeframe::gateway

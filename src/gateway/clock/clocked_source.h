@@ -28,6 +28,9 @@ class ClockedSource : public Source {
 
   // The source sees to it that the catalogue gets them.
   virtual void on_doubts(std::span<const ClockDoubt> doubts) = 0;
+
+  // Whether all that it has been given would outlast a kill.
+  virtual bool has_kept_doubts() = 0;
 };
 
 }  // namespace freezeframe::gateway

@@ -130,7 +130,8 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_ske
       for (auto& [group, votes] : votes_) votes = {std::move(votes.heard)};
     }
     heard_ = {};
-    hearing_length_ = wanted != 0ns ? hearing_first : std::min(2 * hearing_length_, hearing_max);
+    const bool is_unsure = wanted != 0ns || may_be_disputed();
+    hearing_length_ = is_unsure ? hearing_first : std::min(2 * hearing_length_, hearing_max);
     hearing_end_ = now.steady + hearing_length_;
   }
   offset_ += reading.moved;

@@ -59,6 +59,9 @@ class OwnClock {
   // Whether the nodes have ever shown a time within `max_skew` of it.
   bool was_borne_out() const { return borne_out_at_ > long_ago; }
 
+  // One hearing has found it overruling the nodes, and the next will tell.
+  bool may_be_disputed() const { return dispute_ == Dispute::suspected; }
+
   // Its wall clock has gone forward, and the sensors may yet show that it was right to.
   bool may_follow_step() const;
 

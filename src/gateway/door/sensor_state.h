@@ -63,6 +63,11 @@ struct SensorState {
   Expectation expected;
   std::optional<Duration> usual_lateness;  // As last expected, while it was not away.
 
+  // The other of a pair has given it up too, during this absence. Its word for that counts only if
+  // it is as of `last_awaited` or later, since a word may be held up on its way.
+  bool is_away_for_both = false;
+  Instant last_awaited = beginning_of_time;  // By either, as far as this one knows.
+
   // How much later the other of a pair put its tracked clock's times, when this one took over.
   Duration others_lead{};
 
@@ -77,6 +82,8 @@ struct SensorState {
 
   // This gateway's catalogue may be too old to show them all.
   std::vector<Stay> stays;
+
+  bool is_away() const { return expected.lateness == Duration::zero(); }
 
   // Whether its records belong in this group.
   bool is_here() const { return presence == Presence::here || presence == Presence::leaving; }

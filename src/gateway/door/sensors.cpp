@@ -302,24 +302,32 @@ void Sensors::note_rate(double rate) {
 }
 
 void Sensors::expect(std::uint32_t index, const Expectation& expectation) {
-  states_[index].expected = expectation;
-  if (expectation.lateness != 0ns) states_[index].usual_lateness = expectation.lateness;
+  SensorState& state = states_[index];
+  if (!state.is_away()) state.last_awaited = context_.clock;
+  state.expected = expectation;
+  if (!state.is_away()) state.usual_lateness = expectation.lateness;
+  state.is_away_for_both = state.is_away_for_both && state.is_away();
   any_in_order_ = any_in_order_ || expectation.in_order_from;
   set_lateness(index);
 }
 
-void Sensors::await_for_the_other(std::vector<AskWriter::SensorRun> sensors) {
-  if (sensors == awaited_by_the_other_) return;
-  awaited_by_the_other_ = std::move(sensors);
-  for (std::uint32_t index = 0; index < size(); ++index) set_lateness(index);
+void Sensors::await_for_the_other(std::span<const AskWriter::SensorRun> awaited, Instant as_of) {
+  for (std::uint32_t index = 0; index < size(); ++index) {
+    SensorState& state = states_[index];
+    if (!state.is_away()) continue;
+    const auto run = std::ranges::lower_bound(awaited, state.id, {}, &AskWriter::SensorRun::last);
+    const bool is_awaited = run != awaited.end() && run->first <= state.id;
+    if (is_awaited || state.last_awaited > context_.clock) state.last_awaited = context_.clock;
+    state.is_away_for_both = !is_awaited && (state.is_away_for_both || as_of >= state.last_awaited);
+    if (state.is_away_for_both) RARE_PATH("gateway: a pair has given a sensor up");
+    set_lateness(index);
+  }
 }
 
 // P10. A backlog may have records from before a sensor went away, and those are still on time.
 void Sensors::set_lateness(std::uint32_t index) {
   const SensorState& state = states_[index];
-  const auto run =
-      std::ranges::lower_bound(awaited_by_the_other_, state.id, {}, &AskWriter::SensorRun::last);
-  const bool is_awaited = run != awaited_by_the_other_.end() && run->first <= state.id;
+  const bool is_awaited = context_.policy.shares_sensors && !state.is_away_for_both;
   const Duration own = std::clamp<Duration>(
       (is_awaited ? state.usual_lateness : state.expected.lateness).value_or(no_own_lateness), 0ns,
       no_own_lateness);

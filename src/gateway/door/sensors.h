@@ -227,8 +227,8 @@ class Sensors {
   void expect(std::uint32_t index, const Expectation& expectation);
 
   // P10. The other of a pair may hear a sensor that this gateway does not, so that has never
-  // stopped. These are awaited as usual, though their source says that they are away.
-  void await_for_the_other(std::vector<AskWriter::SensorRun> sensors);
+  // stopped. So one that is away is awaited as usual, until the other leaves it out of these.
+  void await_for_the_other(std::span<const AskWriter::SensorRun> awaited, Instant as_of);
 
   // Its own, for what arrives after `drained`. It may be longer than its class's.
   Duration lateness(std::uint32_t index, Instant drained) const {
@@ -288,7 +288,6 @@ class Sensors {
   std::vector<Instant> reported_;
   std::vector<Duration> lateness_;
   std::size_t own_latenesses_ = 0;
-  std::vector<AskWriter::SensorRun> awaited_by_the_other_;
   // What arrived before this may have counted on a longer one.
   Instant lateness_from_ = beginning_of_time;
   Instant least_reported_as_of_ = end_of_time;  // The `drained`, if any has a lateness of its own.

@@ -55,7 +55,8 @@ constexpr int unawaited_choices = 8;
 
 // In unawaited periods. One picture is mostly followed by another, whose batch keeps the frontier
 // fresh. So for a while the period is longer, and at 100 pictures a second one batch comes between.
-// That batch shortens the awaited one, so it stays until acks queue. See journal/fewer-turns.md.
+// That batch shortens the awaited one, so it stays until acks queue or the replicas are busy. See
+// journal/fewer-turns.md.
 constexpr double pictures_apart = 2.5;
 constexpr double between_pictures = 7.0 / 4;
 
@@ -71,12 +72,18 @@ constexpr Duration period_per_writer = 1400us;
 constexpr Duration seal_delay_margin = 300us;
 constexpr unsigned pictures_per_round = 16;
 
+// Each link of a chain would otherwise wait in its source, for up to a whole gathering.
+constexpr Duration questioned_gathering = 400us;
+
 // Batches queue when cores, disks or links are short, and much of their work is for each batch. So
 // the period is at least this many times what an ack usually takes beyond the quickest. Awaited
 // batches are then larger, and so later, but a full machine gets the room that its tail needs.
 constexpr int period_per_queueing = 4;
 constexpr int acks_averaged = 8;
 constexpr int acks_to_forget_quickest = 4096;
+
+// In batch periods. With slower acks, a larger awaited batch costs more time than a rest saves.
+constexpr double near_ack = 1;
 
 // In unawaited periods. At 100 pictures a second, only their batches are then cut.
 constexpr double stretch_max = 3.5;
@@ -114,8 +121,12 @@ Duration Pacer::plan_period(const Cut& cut) const {
     return set;
   Duration wanted = period_per_queueing * (usual_ack_time_ - quickest_ack_time_.value_or(0ns));
   // Any period between these two would cut a batch just ahead of the awaited one.
-  if (cut.seal < pictured_ + times(set, pictures_apart))
-    wanted = times(set, wanted > times(set, pictures_apart) ? stretch_max : between_pictures);
+  if (cut.seal < pictured_ + times(set, pictures_apart)) {
+    const bool is_near = quickest_ack_time_ < times(context_.setup.options.batch_period, near_ack);
+    const bool lacks_room =
+        wanted > times(set, pictures_apart) || (cut.replicas_are_busy && is_near);
+    wanted = times(set, lacks_room ? stretch_max : between_pictures);
+  }
   // A stream that is behind rests by its own rule, and needs all of its grace if it then stalls.
   const Instant least = context_.clock - context_.dataset->longest_lateness();
   const Duration seal_age = context_.clock - std::max(cut.seal, least) - behind_;
@@ -225,7 +236,13 @@ Uptime Pacer::records_awaited_at(const State& state) const {
 }
 
 Uptime Pacer::next(const State& state) {
-  context_.records_awaited_at = std::min(context_.records_awaited_at, records_awaited_at(state));
+  context_.records_awaited_at =
+      std::min({context_.records_awaited_at, records_awaited_at(state),
+                state.questioned ? context_.now.steady + questioned_gathering : never});
+  // An instant that is asked for now cannot be sealed any sooner.
+  const Duration unread = std::min(seal_delay_ - seal_delay_margin, Source::gathering_max);
+  const bool is_calm = state.unacked_batches <= 1 && usual_ack_time_ < unread;
+  messages_awaited_at_ = is_calm ? context_.now.steady + unread : long_ago;
   if (spares_batches(state)) return overdue_at(state);
   if (context_.now.steady < rested_at(state)) return rested_at(state);
   Uptime due = std::min(overdue_at(state), state.wanted ? free_at(state) : never);
@@ -246,7 +263,8 @@ void Pacer::stop_timing() {
   usual_ack_time_ += (took - usual_ack_time_) / acks_averaged;
 }
 
-void Pacer::on_all_acked() {
+void Pacer::on_all_acked(bool just_now) {
+  timing_ = timing_ && just_now;
   if (!timing_) return;
   const Duration took = context_.now.steady - cut_at_;
   const Duration least = quickest_ack_time_.value_or(took);

@@ -29,12 +29,14 @@ class Pacer {
     // How far the frontier would trail even after a batch now. Zero while a look-up or a move
     // waits.
     Duration stuck_behind{};
+    bool questioned = false;  // Any record may be a cause or an effect, in a chain that is slow.
   };
 
   struct Cut {
     Instant seal;
     int writers = 1;
     bool may_rest = false;  // Every replica understands `Append::rest`.
+    bool replicas_are_busy = false;
   };
 
   explicit Pacer(Context& context) : context_(context) {}
@@ -45,9 +47,12 @@ class Pacer {
   // long the sources may gather.
   Uptime next(const State& state);
 
+  // Until when messages may lie unread, as of the last `next`.
+  Uptime messages_awaited_at() const { return messages_awaited_at_; }
+
   // Plans the next period. Gives by how much that is longer than usual, for the batch to say.
   Duration on_cut(Cut cut);
-  void on_all_acked();
+  void on_all_acked(bool just_now);
   void on_awaited() { read_at_ = context_.now.steady; }
   void on_opened() {
     cut_at_ = long_ago;
@@ -79,6 +84,7 @@ class Pacer {
   bool timing_ = false;  // The last batch, until its ack or the next.
   Duration usual_ack_time_{};
   std::optional<Duration> quickest_ack_time_;
+  Uptime messages_awaited_at_ = long_ago;
   Uptime read_at_ = long_ago;
   Uptime told_in_time_at_ = long_ago;
   Duration behind_{};  // As in the last State.

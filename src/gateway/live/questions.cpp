@@ -29,12 +29,15 @@ constexpr Duration handed_within = 200ms;
 constexpr Duration chains_last = 60s;
 
 // A question takes about as long as an ack. With this many in the span, and acks in this range,
-// batches are cut unasked. Slower acks may be a sign of overload, which more batches would worsen.
-// See journal/quick-causes.md.
+// a batch that has a likely cause is cut unasked. Slower acks may be a sign of overload, which more
+// batches would worsen. See journal/quick-causes.md.
 constexpr Duration tally_span = 500ms;
 constexpr std::size_t questions_many = 8;
 constexpr Duration far_ack_min = 1ms;
 constexpr Duration far_ack_max = 4ms;
+
+// Among more, nearly every draft has a record of one, and it does not pay to look.
+constexpr std::size_t likely_causes_max = 2048;
 
 // A spool, a look-up or a move can put a record behind a later one of another count. If that is an
 // effect which waits for it, the two would be taken for a cycle.
@@ -78,6 +81,9 @@ void Questions::add(NodeId via, const AskWriter& ask) {
     Question& question = questions_[place->second];
     question.waits_at.reset();
     if (is_new) ++tally_.questions;
+    if (const std::optional<std::uint32_t> index = group_.sensors.find(question.key.sensor))
+      tally_.highest_rate =
+          std::max(tally_.highest_rate, group_.sensors.clock(*index).timing().rate);
     if (is_new || detailed) question.age = std::clamp<Duration>(detail.age, 0ns, 24h);
     question.expires_at = now + Causes::question_lasts;
     question.arrived = detail.arrived;
@@ -104,10 +110,28 @@ void Questions::on_acked(const BatchView& batch) {
     tally_.quickest_ack = std::min(tally_.quickest_ack, now - *sent_at);
   const bool are_slow = tally_.questions >= questions_many && tally_.quickest_ack >= far_ack_min &&
                         tally_.quickest_ack <= far_ack_max;
-  if (are_slow || now >= tally_.ends_at) come_slowly_ = are_slow;
-  if (now >= tally_.ends_at) tally_ = {now + tally_span};
+  if (now >= tally_.ends_at || (are_slow && !come_slowly_)) end_tally(are_slow);
   const bool with_contents = now < causes_.content_questioned_at() + chains_last;
   remembers() ? acked_.add(batch, group_.sensors, with_contents) : acked_.clear();
+}
+
+void Questions::end_tally(bool are_slow) {
+  come_slowly_ = are_slow;
+  likely_causes_.clear();
+  for (std::uint32_t index = 0; are_slow && index < group_.sensors.size(); ++index) {
+    if (group_.sensors.clock(index).timing().rate <= tally_.highest_rate)
+      likely_causes_.push_back(index);
+  }
+  tally_ = {context_.now.steady + tally_span};
+}
+
+bool Questions::expect_one() const {
+  const auto has_a_record = [this](std::uint32_t index) {
+    return group_.sensors.hot(index).latest.batch() ==
+           Link(group_.drafts.open().number(), false, 0).batch();
+  };
+  return likely_causes_.size() > likely_causes_max ||
+         std::ranges::any_of(likely_causes_, has_a_record);
 }
 
 void Questions::insist() {

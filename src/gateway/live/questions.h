@@ -45,6 +45,9 @@ class Questions {
   // own.
   bool come_slowly() const { return come_slowly_; }
 
+  // Whether they do, and the open draft has a record that is likely to be asked about.
+  bool expect_one() const;
+
   // What the stream had not acked will be judged again, perhaps otherwise.
   void on_closed();
 
@@ -83,9 +86,11 @@ class Questions {
     Uptime ends_at = long_ago;
     std::size_t questions = 0;
     Duration quickest_ack = Duration::max();
+    double highest_rate = 0;  // Of the sensors that were asked about.
   };
 
   bool remembers() const;
+  void end_tally(bool are_slow);
   void insist();
   void follow_look_ups();
   void remove(std::size_t place);
@@ -112,6 +117,7 @@ class Questions {
   bool awaits_look_ups_ = false;  // And so reads on for nobody.
   Tally tally_;
   bool come_slowly_ = false;
+  std::vector<std::uint32_t> likely_causes_;  // Sensors that report no more often than those.
   Uptime acked_at_ = long_ago;
   Uptime asked_at_ = long_ago;
   Uptime review_all_at_ = long_ago;

@@ -189,7 +189,7 @@ Pacer::State Sealer::pace(bool prompt) {
   const Duration stuck_behind = prompt || guard() || questions_.counts_an_absence()
                                     ? 0ns
                                     : std::max(context_.clock - stuck_at, group_.drafts.waited());
-  prompt = prompt || group_.drafts.open().large() || questions_.come_slowly();
+  prompt = prompt || group_.drafts.open().large() || questions_.expect_one();
   return {
       seal(),
       group_.stream.writer()->awaited(),
@@ -204,7 +204,8 @@ Pacer::State Sealer::pace(bool prompt) {
       group_.waiting.hold().at <= seal(),
       std::max(context_.clock - std::max(group_.backlog.drained(), seal()), group_.drafts.waited()),
       writers_,
-      stuck_behind};
+      stuck_behind,
+      questions_.come_slowly()};
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {
@@ -215,7 +216,7 @@ Uptime Sealer::cut_if_due(bool prompt) {
         static_cast<int>(std::ranges::count_if(config.streams, &Stream::writer_holds_frontier));
   }
   watch_backfill();
-  if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked();
+  if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked(group_.stream.writer()->listens());
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
   if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
   // The other of a pair should take over.
@@ -278,7 +279,8 @@ void Sealer::cut(Instant seal, std::optional<Uptime> quiet_until) {
   quiet_until_ = quiet_until;
   group_.stream.writer()->set_sealed_ahead(quiet_until.has_value());
   const bool may_rest = group_.stream.writer()->config()->level >= FeatureLevel::release_0_9;
-  group_.stream.writer()->set_rest(pacer_.on_cut({seal, writers_, may_rest}));
+  group_.stream.writer()->set_rest(
+      pacer_.on_cut({seal, writers_, may_rest, group_.stream.writer()->are_replicas_busy()}));
   tend_some_sensors();
   note_some_arrivals();
   // Replicas take a batch that seals nothing at all for an archive's, whose records have no order.

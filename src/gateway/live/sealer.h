@@ -1,4 +1,4 @@
-// Works out how far a stream may be sealed, and cuts its batches. docs/time.md has the rules.
+// Works out how far a stream may be sealed, and cuts its batches. docs/using/time.md has the rules.
 #pragma once
 
 #include <set>
@@ -47,6 +47,12 @@ class Sealer {
   // grace at most, unless the catalogue shows such a move.
   void guard_seal();
   const SealHold* guard() const { return group_.holds.find(HoldReason::guard); }
+
+  // Call `on_not_listening` if messages are then left unread.
+  Uptime messages_awaited_at() const {
+    return group_.stream.is_open() ? pacer_.messages_awaited_at() : long_ago;
+  }
+  void on_not_listening() { group_.stream.writer()->stop_listening(); }
 
   // Falls silent now and then, for long enough that the other of the pair takes over if it can.
   void make_way();

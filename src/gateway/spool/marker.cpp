@@ -1,10 +1,16 @@
 #include "gateway/spool/marker.h"
 
 #include "base/codec.h"
+#include "base/fail.h"
 
 namespace freezeframe::gateway {
 namespace {
 
+// Many times what the files of the largest spool take.
+constexpr std::uint64_t marker_size_max = 16 << 20;
+
+// Only the bytes from here on change during a run, so a torn write leaves `began` whole.
+constexpr std::size_t marker_changes_from = 2 * sizeof(Instant);
 constexpr std::size_t machine_started_at = marker_changes_from + sizeof(Instant);
 constexpr std::size_t checksum_at = machine_started_at + sizeof(Instant);
 constexpr std::size_t listing_at = checksum_at + sizeof(std::uint64_t);
@@ -33,6 +39,13 @@ std::optional<std::vector<ListedFile>> read_listing(ByteSpan bytes) {
   const auto sum = reader.next<std::uint64_t>();
   if (!reader.ok() || sum != checksum(bytes.first(end))) return std::nullopt;
   return std::move(listing.files);
+}
+
+Result<Marker> read_marker(const Result<std::shared_ptr<File>>& file, Now now) {
+  if (!file) return fail(file.error());
+  Bytes bytes(std::min(TRY((*file)->size()), marker_size_max));
+  bytes.resize(TRY((*file)->read(0, bytes)));
+  return decode_marker(bytes, now);
 }
 
 }  // namespace
@@ -68,17 +81,77 @@ Marker decode_marker(ByteSpan bytes, Now now) {
   return marker;
 }
 
-std::vector<ListedFile> Marker::lacking(const SizeOf& size_of) const {
-  std::vector<ListedFile> found = files.value_or(std::vector<ListedFile>());
-  std::erase_if(found, [&](const ListedFile& file) { return size_of(file.name) >= file.size; });
-  return found;
+bool LastMarkers::are_harmed() const {
+  const std::optional<Marker>& latest = killed ? killed : stopped;
+  return witnessed && !(latest && latest->files);
 }
 
-Instant Marker::lost_from(bool killed, const SizeOf& size_of) const {
-  if (!killed && !files) return any_time;
-  Instant from = killed ? safe_through.value_or(any_time) : end_of_time;
-  for (const ListedFile& file : lacking(size_of)) from = std::min(from, file.heard_after);
+std::vector<ListedFile> LastMarkers::files() const {
+  std::vector<ListedFile> all;
+  for (const std::optional<Marker>* marker : {&stopped, &killed}) {
+    if (*marker && (*marker)->files) std::ranges::copy(*(*marker)->files, std::back_inserter(all));
+  }
+  return all;
+}
+
+Instant LastMarkers::lost_from(const SizeOf& size_of) const {
+  if (are_harmed() || (stopped && !stopped->files)) return any_time;
+  Instant from = killed ? killed->safe_through.value_or(any_time) : end_of_time;
+  for (const ListedFile& file : files()) {
+    if (size_of(file.name) < file.size) from = std::min(from, file.heard_after);
+  }
   return from;
+}
+
+LastMarkers MarkerFiles::read(const std::vector<std::string>& names, Now now) const {
+  const auto is_listed = [&](const char* name) {
+    return std::ranges::count(names, stem_ + name) > 0;
+  };
+  LastMarkers last;
+  for (const auto& [name, marker] : {std::pair(running, &last.killed), {stopped, &last.stopped}}) {
+    const Result<std::shared_ptr<File>> file = disk_->open(stem_ + name);
+    if (!file && !is_listed(name)) continue;
+    const Result<Marker> found = read_marker(file, now);
+    *marker = found.value_or(Marker());
+    if (!found) last.read = fail(found.error());
+  }
+  last.witnessed = is_listed(witness) || disk_->open(stem_ + witness);
+  return last;
+}
+
+Result<> MarkerFiles::put(Instant began, const Statement& statement) const {
+  Result<std::shared_ptr<File>> file = disk_->open(stem_ + running);
+  if (!file) file = TRY(disk_->create(stem_ + running));
+  TRY((*file)->write(0, encode_marker(began, statement)));
+  TRY((*file)->sync());
+  TRY(disk_->sync_folder(""));
+  if (!disk_->open(stem_ + witness)) TRY(disk_->create(stem_ + witness));
+  return remove_if_there(stopped);
+}
+
+Result<> MarkerFiles::update(Instant began, const Statement& statement) const {
+  const Bytes marker = encode_marker(began, statement);
+  return TRY(disk_->open(stem_ + running))
+      ->write(marker_changes_from, ByteSpan(marker).subspan(marker_changes_from));
+}
+
+Result<> MarkerFiles::stop(Instant began, const Statement& statement) const {
+  if (statement.files.empty()) return remove();
+  TRY(put(began, statement));
+  TRY(disk_->rename(stem_ + running, stem_ + stopped));
+  return disk_->sync_folder("");
+}
+
+Result<> MarkerFiles::remove() const {
+  TRY(remove_if_there(witness));
+  TRY(disk_->sync_folder(""));
+  TRY(remove_if_there(running));
+  TRY(remove_if_there(stopped));
+  return disk_->sync_folder("");
+}
+
+Result<> MarkerFiles::remove_if_there(const char* name) const {
+  return disk_->open(stem_ + name) ? disk_->remove(stem_ + name) : Result<>();
 }
 
 }  // namespace freezeframe::gateway

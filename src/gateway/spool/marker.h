@@ -1,5 +1,5 @@
 // The word that a run leaves for the next: up to when all that it had heard was safe, and in which
-// files. docs/stored-formats.md has the bytes.
+// files. docs/internals/stored-formats.md has the bytes.
 #pragma once
 
 #include <functional>
@@ -11,9 +11,6 @@
 #include "base/host.h"
 
 namespace freezeframe::gateway {
-
-// Only the bytes from here on change during a run, so a torn write leaves `began` whole.
-constexpr std::size_t marker_changes_from = 2 * sizeof(Instant);
 
 // Where a span begins if nothing is left to tell.
 constexpr Instant any_time{};
@@ -40,17 +37,60 @@ struct Statement {
 struct Marker {
   std::optional<Instant> safe_through;           // Nothing if the bytes do not tell.
   std::optional<std::vector<ListedFile>> files;  // Likewise.
-
-  // Those that are shorter than it says. A missing one has the size 0.
-  using SizeOf = std::function<std::uint64_t(const std::string&)>;
-  std::vector<ListedFile> lacking(const SizeOf& size_of) const;
-
-  // What its run heard from this on may be lost. If nothing is, `end_of_time`.
-  Instant lost_from(bool killed, const SizeOf& size_of) const;
 };
 
-// Otherwise nothing tells which files there were, or how old their records were.
-inline bool is_whole(const std::optional<Marker>& marker) { return marker && marker->files; }
+// The markers that an ended run has left.
+struct LastMarkers {
+  using SizeOf = std::function<std::uint64_t(const std::string&)>;  // A missing file has 0.
+
+  std::optional<Marker> killed;
+  std::optional<Marker> stopped;
+  bool witnessed = false;
+  Result<> read;  // A marker that could not be read counts as an empty one.
+
+  bool any() const { return killed || stopped || witnessed; }
+
+  // Then nothing tells which files there were, or how old their records were.
+  bool are_harmed() const;
+  std::vector<ListedFile> files() const;
+
+  // What the run heard from this on may be lost. If nothing is, `end_of_time`.
+  Instant lost_from(const SizeOf& size_of) const;
+};
+
+// Where a run keeps its marker. The files' names begin with `stem`. Every call blocks.
+class MarkerFiles {
+ public:
+  // The marker has the first name from the start of a run until its clean end, and then the second
+  // if it lists any file.
+  static constexpr const char* running = "running";
+  static constexpr const char* stopped = "stopped";
+
+  // An empty file that is made after the marker and removed before it. So a marker that is missing
+  // or lists nothing cannot be taken for a clean end, or for an earlier release's.
+  static constexpr const char* witness = "witness";
+
+  explicit MarkerFiles(Disk& disk, std::string stem = "") : disk_(&disk), stem_(std::move(stem)) {}
+
+  // `names` is the disk's listing, which shows a file that cannot be opened.
+  LastMarkers read(const std::vector<std::string>& names, Now now) const;
+
+  // Writes the whole marker, durably.
+  Result<> put(Instant began, const Statement& statement) const;
+
+  // After a `put`. A change needs no sync, since an older statement only makes the span longer.
+  Result<> update(Instant began, const Statement& statement) const;
+
+  // For a clean end.
+  Result<> stop(Instant began, const Statement& statement) const;
+  Result<> remove() const;
+
+ private:
+  Result<> remove_if_there(const char* name) const;
+
+  Disk* disk_;
+  std::string stem_;
+};
 
 inline Instant machine_start_by(Now now) { return now.wall - now.steady.time_since_epoch(); }
 

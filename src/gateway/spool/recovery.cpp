@@ -8,9 +8,6 @@
 namespace freezeframe::gateway {
 namespace {
 
-// Many times what the files of the largest spool take.
-constexpr std::uint64_t marker_size_max = 16 << 20;
-
 // Between the directory's clock and a gateway's.
 constexpr Duration clock_slack = 1s;
 
@@ -43,21 +40,14 @@ void Spool::recover(std::optional<Instant> lost_from) {
     on_trouble(names.error());
     names.emplace();
   }
-  const std::optional<Marker> killed = read_marker(marker_path, *names);
+  const LastMarkers last = marker_.read(*names, {started_, started_at_});
   if (lost_from) add_to_lost_span(*lost_from);
-  for (const std::string& name : *names) look_at(name, killed);
-  if (killed) heed(*killed, true);
-  const std::optional<Marker> stopped = read_marker(stopped_marker_path, *names);
-  if (stopped) heed(*stopped, false);
-  const bool witnessed = std::ranges::count(*names, witness_path) > 0 || disk_.open(witness_path);
-  if (witnessed && !is_whole(killed ? killed : stopped)) {
-    add_to_lost_span(any_time);
-    on_trouble({ErrorCode::damaged, "its marker is missing or damaged"});
-  }
+  for (const std::string& name : *names) look_at(name, last.killed);
+  heed(last);
   inherit(end_of_time);
   stated_ = statement();
   began_ = stated_.safe_through;
-  const Result<> marked = put_marker(disk_, encode_marker(began_, stated_));
+  const Result<> marked = marker_.put(began_, stated_);
   vouches_ = marked_ = marked.has_value();
   if (!marked) on_trouble(marked.error());
   start_sync();
@@ -83,36 +73,26 @@ void Spool::inherit(Instant lost_from) {
   order_what_is_left();
 }
 
-std::optional<Marker> Spool::read_marker(const std::string& path,
-                                         const std::vector<std::string>& names) {
-  const Result<std::shared_ptr<File>> file = disk_.open(path);
-  if (!file) return std::ranges::count(names, path) > 0 ? std::optional(Marker()) : std::nullopt;
-  Bytes bytes(std::min((*file)->size().value_or(0), marker_size_max));
-  bytes.resize((*file)->read(0, bytes).value_or(0));
-  return decode_marker(bytes, {started_, started_at_});
-}
-
 // A file that is cut between two entries, emptied or removed shows no damage of its own.
-void Spool::heed(const Marker& marker, bool killed) {
+void Spool::heed(const LastMarkers& last) {
   const auto find = [this](const std::string& name) {
     const auto file = std::ranges::find(files_, name, &SpoolFile::path);
     return file != files_.end() ? file->get() : nullptr;
   };
-  for (const ListedFile& listed : marker.files.value_or(std::vector<ListedFile>())) {
-    if (SpoolFile* file = find(listed.name)) file->heard_after = listed.heard_after;
-  }
   const auto size_of = [&](const std::string& name) {
     if (std::ranges::count(unsent_files_, name) > 0) return UINT64_MAX;
     return find(name) != nullptr ? find(name)->size : 0;
   };
-  const Instant from = marker.lost_from(killed, size_of);
-  if (from != end_of_time) add_to_lost_span(from);
-  for (const ListedFile& listed : marker.lacking(size_of)) {
+  if (const Instant from = last.lost_from(size_of); from != end_of_time) add_to_lost_span(from);
+  for (const ListedFile& listed : last.files()) {
     SpoolFile* file = find(listed.name);
+    if (file != nullptr) file->heard_after = listed.heard_after;
+    if (size_of(listed.name) >= listed.size) continue;
     if (file != nullptr && file->end != SpoolFile::End::removed) continue;
     if (file != nullptr) file->end = SpoolFile::End::set_aside;
     on_trouble({ErrorCode::damaged, listed.name + ": it is missing or cut short"});
   }
+  if (last.are_harmed()) on_trouble({ErrorCode::damaged, "its marker is missing or damaged"});
 }
 
 // A clock that is now behind the last run's must not empty the span.

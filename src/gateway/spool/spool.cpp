@@ -62,10 +62,6 @@ Result<> read_entries(File& file, std::uint64_t offset, std::uint64_t end, Spool
   return outcome;
 }
 
-Result<> remove_if_there(Disk& disk, const std::string& path) {
-  return disk.open(path) ? disk.remove(path) : Result<>();
-}
-
 // The first spare key is also the usual one of a frame that falls between two reports, and of an
 // early frame of a sensor that counts none.
 bool has_spare_key(const Context& context, const Record& frame) {
@@ -360,16 +356,6 @@ void Spool::remove_spent() {
 
 // ---- The marker ----
 
-Result<> Spool::put_marker(Disk& disk, ByteSpan marker) {
-  Result<std::shared_ptr<File>> file = disk.open(marker_path);
-  if (!file) file = TRY(disk.create(marker_path));
-  TRY((*file)->write(0, marker));
-  TRY((*file)->sync());
-  TRY(disk.sync_folder(""));
-  if (!disk.open(witness_path)) TRY(disk.create(witness_path));
-  return remove_if_there(disk, stopped_marker_path);
-}
-
 // If the clock has been moved since, the span must do for either.
 Instant Spool::heard_safely_through() const {
   Safety::Heard heard = safety_.heard_through();
@@ -405,16 +391,12 @@ void Spool::tend_marker() {
   remove_spent();
 }
 
-// A change needs no sync, since an older statement only makes the span longer.
 void Spool::write_marker(std::function<void(bool)> done) {
   marking_ = true;
   ended_clean_.reset();
   stated_ = statement();
-  const auto job = [&disk = disk_, marker = encode_marker(began_, stated_),
-                    marked = marked_]() -> Result<> {
-    if (!marked) return put_marker(disk, marker);
-    return TRY(disk.open(marker_path))
-        ->write(marker_changes_from, ByteSpan(marker).subspan(marker_changes_from));
+  const auto job = [marker = marker_, began = began_, stated = stated_, marked = marked_] {
+    return marked ? marker.update(began, stated) : marker.put(began, stated);
   };
   run(marked_ ? write_lane : sync_lane, job, [this, done = std::move(done)](bool ok) {
     marking_ = false;
@@ -434,19 +416,7 @@ void Spool::end(bool clean) {
   marked_ = false;
   if (clean) {
     stated_ = last;
-    const Bytes marker = last.files.empty() ? Bytes() : encode_marker(began_, last);
-    run(write_lane, [&disk = disk_, marker]() -> Result<> {
-      if (marker.empty()) {
-        TRY(remove_if_there(disk, witness_path));
-        TRY(disk.sync_folder(""));
-        TRY(remove_if_there(disk, marker_path));
-        TRY(remove_if_there(disk, stopped_marker_path));
-      } else {
-        TRY(put_marker(disk, marker));
-        TRY(disk.rename(marker_path, stopped_marker_path));
-      }
-      return disk.sync_folder("");
-    });
+    run(write_lane, [marker = marker_, began = began_, last] { return marker.stop(began, last); });
   } else {
     write_marker();
   }

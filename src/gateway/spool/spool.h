@@ -1,5 +1,5 @@
 // A bounded log on the gateway's own disk, for records that have waited long for their verdicts.
-// docs/stored-formats.md has the bytes.
+// docs/internals/stored-formats.md has the bytes.
 //
 // Nothing is taken out of it. A file is removed once every record that had arrived by its last
 // write has a verdict, so a restart may offer some records again. Its marker states up to when all
@@ -60,15 +60,6 @@ class Spool {
 
   // A record's time is a little before its arrival, and a span should cover both.
   static constexpr Duration span_slack = 50ms;
-
-  // It exists from the start of a run until its clean end, and then has the second name if it lists
-  // any file.
-  static constexpr const char* marker_path = "running";
-  static constexpr const char* stopped_marker_path = "stopped";
-
-  // An empty file that is made after the marker and removed before it. So a marker that is missing
-  // or lists nothing cannot be taken for a clean end, or for an earlier release's.
-  static constexpr const char* witness_path = "witness";
 
   // What earlier runs left for one group.
   struct Remains {
@@ -184,8 +175,7 @@ class Spool {
   };
 
   // recovery.cpp
-  std::optional<Marker> read_marker(const std::string& path, const std::vector<std::string>& names);
-  void heed(const Marker& marker, bool killed);
+  void heed(const LastMarkers& last);
   void add_to_lost_span(Instant from);
   void recover_file(const std::string& path, GroupId group, const std::optional<Marker>& killed);
   Result<> read_labels(Left& left, bool killed);
@@ -194,7 +184,6 @@ class Spool {
   bool is_in_catalog(const Left& left) const;
   void leave_unsent(const Left& left);
 
-  static Result<> put_marker(Disk& disk, ByteSpan marker);
   bool any_torn() const { return std::ranges::any_of(files_, &SpoolFile::torn); }
   Instant heard_safely_through() const;
   Statement statement() const;
@@ -218,6 +207,7 @@ class Spool {
   Context& context_;
   Disk& disk_;
   Workers& workers_;
+  const MarkerFiles marker_{disk_};
   std::vector<FilePtr> files_;
   std::vector<FilePtr> spent_;  // They go once the marker no longer lists them.
   std::map<GroupId, FilePtr> current_;

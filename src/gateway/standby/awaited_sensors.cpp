@@ -5,46 +5,50 @@ namespace {
 
 constexpr Duration tell_every = 100ms;
 
-// Its word goes by each replica in turn, so with one of them down some still comes.
-constexpr Duration gone_after = 10 * tell_every;
+constexpr AskWriter::SensorRun every_sensor{SensorId{0}, no_sensor};
 
 }  // namespace
 
+// All but those that it has given up, or never had, of the ones that it knows the writer to have.
+// So a sensor that has come to the group unknown to this gateway stays awaited.
+std::vector<AskWriter::SensorRun> AwaitedSensors::own() const {
+  std::vector<AskWriter::SensorRun> runs{every_sensor};
+  const StreamWriter* writer = group_.stream.writer();
+  const Stream* stream =
+      writer && writer->config() ? writer->config()->latest_in(context_.slot) : nullptr;
+  if (stream == nullptr) return runs;
+  for (const SensorId sensor : stream->claims) {
+    if (context_.awaits(sensor)) continue;
+    if (runs.back().first != sensor)
+      runs.insert(runs.end() - 1, {runs.back().first, SensorId{raw(sensor) - 1}});
+    runs.back().first = SensorId{raw(sensor) + 1};
+  }
+  return runs;
+}
+
+// It goes by each replica in turn, so with one of them down some still comes.
 void AwaitedSensors::tell_writer() {
   const Nodes replicas = group_.stream.replicas();
   if (context_.now.steady < told_at_ + tell_every || replicas.empty()) return;
   told_at_ = context_.now.steady;
-  std::vector<SensorId> sensors;
-  for (std::uint32_t index = 0; index < group_.sensors.size(); ++index) {
-    const SensorState& sensor = group_.sensors[index];
-    if (sensor.is_here() && !sensor.released && sensor.expected.lateness != 0ns)
-      sensors.push_back(sensor.id);
+  const AskWriter ask{.slot = context_.slot, .awaited = own(), .awaited_at = context_.drained};
+  context_.network.send(peer_of(replicas[times_told_++ % replicas.size()]),
+                        {group_.id, KeyMessage{ask}});
+}
+
+bool AwaitedSensors::on_message(NodeId from, const KeyMessage& message) {
+  if (const auto* news = std::get_if<WriterNews>(&message); news != nullptr && news->awaited) {
+    group_.sensors.await_for_the_other(*news->awaited, news->awaited_at);
+    return true;
   }
-  std::ranges::sort(sensors);
-  std::vector<AskWriter::SensorRun> runs;
-  for (const SensorId sensor : sensors) {
-    if (runs.empty() || raw(runs.back().last) + 1 != raw(sensor)) runs.push_back({sensor});
-    runs.back().last = sensor;
+  const auto* ask = std::get_if<AskWriter>(&message);
+  if (ask == nullptr || !ask->awaited) return false;
+  group_.sensors.await_for_the_other(*ask->awaited, ask->awaited_at);
+  if (ask->awaited->size() != 1 || ask->awaited->front() != every_sensor) {
+    const WriterNews news{.asker = ask->asker, .awaited = own(), .awaited_at = context_.drained};
+    context_.network.send(peer_of(from), {group_.id, KeyMessage{news}});
   }
-  context_.network.send(
-      peer_of(replicas[times_told_++ % replicas.size()]),
-      {group_.id, KeyMessage{AskWriter{.slot = context_.slot, .awaited = std::move(runs)}}});
-}
-
-void AwaitedSensors::on_opened() {
-  if (context_.policy.shares_sensors) on_told({{SensorId{0}, no_sensor}});
-}
-
-void AwaitedSensors::on_told(std::vector<AskWriter::SensorRun> awaited) {
-  unheard_for_ = {};
-  group_.sensors.await_for_the_other(std::move(awaited));
-}
-
-// P10. Only time in which the group is heard counts, so no outage or pause ends the standby's word.
-void AwaitedSensors::on_acked() {
-  const Uptime now = context_.now.steady;
-  unheard_for_ += now - std::max(std::exchange(acked_at_, now), now - tell_every);
-  if (unheard_for_ >= gone_after) on_told({});
+  return true;
 }
 
 }  // namespace freezeframe::gateway

@@ -1,5 +1,8 @@
-// The writer of a pair gives a sensor up only if its standby has too, or is not there. So the
-// standby tells it, through a replica, which sensors it still awaits.
+// A pair gives a sensor up only if both gateways have. So the standby tells the writer, through a
+// replica, which sensors it still awaits. The writer answers likewise, so that a takeover does not
+// undo what they have agreed.
+//
+// P10. Silence is no such word, however long it lasts: the other may only be cut off.
 #pragma once
 
 #include "gateway/group_state.h"
@@ -13,18 +16,16 @@ class AwaitedSensors {
   // As the standby. Call it often.
   void tell_writer();
 
-  // As the writer. A new stream awaits every sensor, until the standby has had time to speak.
-  void on_opened();
-  void on_told(std::vector<AskWriter::SensorRun> awaited);
-  void on_acked();
+  // False if it is not the other's word.
+  bool on_message(NodeId from, const KeyMessage& message);
 
  private:
+  std::vector<AskWriter::SensorRun> own() const;
+
   Context& context_;
   GroupState& group_;
   Uptime told_at_ = long_ago;
   std::size_t times_told_ = 0;
-  Uptime acked_at_ = long_ago;
-  Duration unheard_for_{};
 };
 
 }  // namespace freezeframe::gateway

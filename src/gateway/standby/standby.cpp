@@ -39,11 +39,12 @@ bool Standby::begin() {
 }
 
 // One that no source has taken on, or a silent one of 1 Hz or more. It cannot tell whether the
-// other hears that one.
+// other hears that one, unless the other has said that it does not.
 bool Standby::lacks_a_sensor() const {
   const Sensors& sensors = group_.sensors;
   for (std::uint32_t index = 0; index < sensors.size(); ++index) {
     if (sensors[index].has_no_source && sensors[index].is_here()) return true;
+    if (sensors[index].is_away_for_both) continue;
     const ClockTracker& clock = sensors.clock(index);
     const Duration overdue = context_.clock - clock.last_arrival() - silent_after;
     if (overdue <= 0ns || !sensors[index].is_here() || sensors[index].released) continue;

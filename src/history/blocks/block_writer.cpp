@@ -154,7 +154,6 @@ Result<> BlockWriter::put_runs(const Folder& folder) {
     codec_.put(band.runs, run, layout_index, trial_, shape_.format);
     next.fetch_part();
     tally.add(run, slice, band.runs.size() - start, shape_.slice_records);
-    next.fetch_part();
   };
   const auto end_sensor = [&](SensorId sensor) {
     end_slices_before(slices);

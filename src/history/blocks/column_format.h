@@ -1,6 +1,8 @@
-// What the packing and the unpacking of a column agree on. docs/stored-formats.md has the bytes.
+// What the packing and the unpacking of a column agree on. docs/internals/stored-formats.md has the
+// bytes.
 #pragma once
 
+#include "base/codec.h"
 #include "freezeframe/ids.h"
 
 namespace freezeframe::storage::packing {
@@ -26,6 +28,18 @@ constexpr std::size_t leaders(Predictor predictor) {
 
 constexpr std::size_t frame_bytes(std::size_t count, std::size_t width) {
   return (count * width + 7) / 8;
+}
+
+// `next_varint`, for where a call would take the reader out of its registers.
+inline std::uint64_t varint_in(codec::Reader& in) {
+  std::uint64_t value = 0;
+#pragma GCC unroll 10
+  for (unsigned shift = 0; shift < 64; shift += 7) {
+    const std::uint64_t byte = in.next<std::uint8_t>();
+    value |= (byte & 0x7F) << shift;
+    if (byte < 0x80) break;
+  }
+  return value;
 }
 
 }  // namespace freezeframe::storage::packing

@@ -64,6 +64,30 @@ void get_after_stamps(codec::Reader& in, RunColumns& into) {
     get_packed(in, into.count, into.*column);
 }
 
+// It fills the run in place, and has a reader of its own, which stays in registers. Copies of
+// either would wait for the stores to their fields.
+[[gnu::flatten]] bool get_head(codec::Reader& tile, SensorRun& run, std::size_t& pages_size) {
+  const ByteSpan all = codec::Reader(tile).take(tile.left());
+  codec::Reader in(all);
+  run.sensor = static_cast<SensorId>(packing::varint_in(in));
+  run.layout = packing::varint_in(in);
+  std::uint64_t count_and_bits = packing::varint_in(in);
+  const bool is_second = count_and_bits == second_format_mark;
+  if (is_second) count_and_bits = packing::varint_in(in);
+  run.count = count_and_bits / 4;
+  run.in_planes = (count_and_bits & 2) != 0;
+  run.carried = (count_and_bits & 1) != 0;
+  const std::size_t list_size = is_second ? packing::varint_in(in) : 0;
+  pages_size = list_size > 0 ? packing::varint_in(in) : 0;
+  const std::size_t columns_size = packing::varint_in(in);
+  run.page_list = in.take(list_size);
+  run.columns = in.take(columns_size);
+  if (is_second) in.take(sizeof(PageEntry::checksum));
+  run.has_checksums = is_second;
+  run.head = tile.take(all.size() - in.left());
+  return in.ok() && tile.ok() && run.count > 0 && run.count <= run_records_max;
+}
+
 tl::unexpected<Error> malformed() { return fail(ErrorCode::damaged, "a run is malformed"); }
 
 }  // namespace
@@ -212,32 +236,19 @@ void RunCodec::put(Bytes& out, const RunColumns& run, std::uint32_t layout, Plan
 }
 
 Result<std::pair<SensorRun, std::size_t>> RunCodec::next_head(codec::Reader& tile) {
-  const ByteSpan all = codec::Reader(tile).take(tile.left());
-  SensorRun run;
-  run.sensor = static_cast<SensorId>(next_varint(tile));
-  run.layout = next_varint(tile);
-  std::uint64_t count_and_bits = next_varint(tile);
-  const bool is_second = count_and_bits == second_format_mark;
-  if (is_second) count_and_bits = next_varint(tile);
-  run.count = count_and_bits / 4;
-  run.in_planes = (count_and_bits & 2) != 0;
-  run.carried = (count_and_bits & 1) != 0;
-  const std::size_t list_size = is_second ? next_varint(tile) : 0;
-  const std::size_t pages_size = list_size > 0 ? next_varint(tile) : 0;
-  const std::size_t columns_size = next_varint(tile);
-  run.page_list = tile.take(list_size);
-  run.columns = tile.take(columns_size);
-  if (is_second) tile.take(sizeof(PageEntry::checksum));
-  run.has_checksums = is_second;
-  run.head = all.first(all.size() - tile.left());
-  if (!tile.ok() || run.count == 0 || run.count > run_records_max) return malformed();
-  return std::pair(run, pages_size);
+  Result<std::pair<SensorRun, std::size_t>> head;
+  if (!get_head(tile, head->first, head->second)) head = malformed();
+  return head;
 }
 
 Result<SensorRun> RunCodec::next(codec::Reader& tile) {
-  auto [run, pages_size] = TRY(next_head(tile));
-  run.pages = tile.take(pages_size);
-  if (!tile.ok()) return malformed();
+  Result<SensorRun> run;
+  std::size_t pages_size = 0;
+  if (get_head(tile, *run, pages_size) && pages_size <= tile.left()) {
+    run->pages = tile.take(pages_size);
+  } else {
+    run = malformed();
+  }
   return run;
 }
 
@@ -310,8 +321,9 @@ Result<> RunCodec::get_fields(const SensorRun& run, const Layout& layout, codec:
   return {};
 }
 
-Result<> RunCodec::get_columns(const SensorRun& run, std::span<const Layout> layouts,
-                               RunColumns& into, const RunParts& wanted) {
+[[gnu::flatten]] Result<> RunCodec::get_columns(const SensorRun& run,
+                                                std::span<const Layout> layouts, RunColumns& into,
+                                                const RunParts& wanted) {
   codec::Reader in = start(run, into);
   if (!in.ok() || run.layout >= layouts.size()) return malformed();
   into.layout = &layouts[run.layout];

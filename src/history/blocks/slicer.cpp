@@ -323,9 +323,8 @@ void Slicer::take(Cut cut) {
   ends.reserve(queues_.size());
   for (std::size_t number = 0; number < queues_.size(); ++number) {
     const std::uint64_t end = ends.emplace_back(taken_[number].before.records);
-    if (end == 0) continue;
-    const Record last = queues_[number].record_at(end - 1, layouts_.layouts);
-    in_picture_ = in_picture_ + Amount{1, last.values.size()};
+    if (end > 0)
+      in_picture_ = in_picture_ + taken_[number].before - queues_[number].mark_at(end - 1).before;
   }
 }
 
@@ -357,6 +356,7 @@ Result<> Slicer::give_runs(const TakeRun& take_run,
       }
       for (std::uint64_t first = std::max<std::uint64_t>(given, 1) - 1; first < end;
            first += run.count) {
+        next.fetch_part();
         queue.get_run(first, end, layouts_.layouts, run);
         run.carried = first < given;
         take_run(run, slice, next);

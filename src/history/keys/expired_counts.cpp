@@ -7,7 +7,8 @@ namespace freezeframe::storage {
 namespace {
 
 // A shorter retention may expire weeks at once, and a full disk must not wait until they are read.
-constexpr std::size_t blocks_read_max = 16;
+// A usual step is up to a minute, in which a busy group makes about 70 blocks.
+constexpr std::size_t blocks_read_max = 128;
 
 using CountId = std::pair<SensorId, std::uint32_t>;
 

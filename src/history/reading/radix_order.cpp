@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <numeric>
+#include <utility>
 
 #include "base/vectorised.h"
 
@@ -15,6 +16,16 @@ constexpr unsigned digit_bits_max = 11;
 
 // So many are sorted within the second-level cache. More are first dealt into such parts.
 constexpr unsigned part_bits = 13;
+
+// Stretches are merged a tile at a time, which is a span of the numbers. Each tile visits every
+// stretch, so it should take several rows from each, and yet stay in the cache.
+constexpr std::size_t stretch_rows_min = 16;
+constexpr std::size_t tile_rows_per_stretch = 8;
+constexpr std::size_t tile_rows_min = 2 << 10;
+constexpr std::size_t tile_rows_max = 64 << 10;
+
+// With more for each item, a tile's numbers are too crowded for its buckets.
+constexpr std::size_t moves_per_item_max = 3;
 
 using Items = std::span<std::uint64_t>;
 using Ends = std::array<std::uint32_t, 1 << digit_bits_max>;
@@ -61,6 +72,115 @@ VECTORISED void take_rows(std::span<const std::uint64_t> items, std::uint64_t ma
   for (std::size_t i = 0; i < items.size(); ++i) rows[i] = items[i] & mask;
 }
 
+// The first row after that one whose number is less than the one before it, or else the end.
+VECTORISED std::size_t end_of_stretch(std::span<const std::int64_t> numbers, std::size_t row) {
+  constexpr std::size_t step = 32;
+  for (++row; row + step <= numbers.size(); row += step) {
+    std::int64_t falls = 0;
+    for (std::size_t i = 0; i < step; ++i) falls |= numbers[row + i] < numbers[row + i - 1] ? 1 : 0;
+    if (falls != 0) break;
+  }
+  while (row < numbers.size() && numbers[row] >= numbers[row - 1]) ++row;
+  return row;
+}
+
+// Deals them by their bits from `first_bit` on, which leaves few out of place, and moves those.
+// Gives up if they are many.
+bool sort_by_buckets(Items from, Items to, unsigned first_bit, std::span<std::uint32_t> buckets) {
+  std::ranges::fill(buckets, 0);
+#pragma GCC unroll 4
+  for (const std::uint64_t item : from) ++buckets[item >> first_bit];
+  std::uint32_t start = 0;
+#pragma GCC unroll 8
+  for (std::uint32_t& bucket : buckets) start += std::exchange(bucket, start);
+#pragma GCC unroll 4
+  for (const std::uint64_t item : from) to[buckets[item >> first_bit]++] = item;
+  std::size_t moves = 0;
+  std::uint64_t greatest = 0;
+  for (std::size_t i = 0; i < to.size(); ++i) {
+    const std::uint64_t item = to[i];
+    if (item >= greatest) [[likely]] {
+      greatest = item;
+      continue;
+    }
+    std::size_t place = i;
+    for (; place > 0 && to[place - 1] > item; --place) to[place] = to[place - 1];
+    to[place] = item;
+    if ((moves += i - place) > moves_per_item_max * to.size()) return false;
+  }
+  return true;
+}
+
+VECTORISED bool are_as_they_lie(std::span<const std::uint32_t> rows) {
+  std::uint32_t differences = 0;
+  for (std::uint32_t place = 0; const std::uint32_t row : rows) differences |= row ^ place++;
+  return differences == 0;
+}
+
+struct Stretch {
+  std::uint32_t next = 0;
+  std::uint32_t end = 0;
+};
+
+// Sorts rows that are still as they lie, if the numbers rise for long stretches, as the stamps of
+// runs do. Otherwise it gives false, and leaves them.
+bool merge_stretches(std::span<const std::int64_t> numbers, std::span<std::uint32_t> rows,
+                     std::vector<std::uint64_t>& items, std::vector<std::uint64_t>& spare) {
+  const std::size_t count = rows.size();
+  std::int64_t least = INT64_MAX;
+  std::int64_t greatest = INT64_MIN;
+  std::vector<Stretch> stretches;
+  for (std::uint32_t first = 0; first < count; first = stretches.back().end) {
+    if (stretches.size() >= count / stretch_rows_min) return false;
+    stretches.push_back({first, static_cast<std::uint32_t>(end_of_stretch(numbers, first))});
+    least = std::min(least, numbers[first]);
+    greatest = std::max(greatest, numbers[stretches.back().end - 1]);
+  }
+  if (stretches.size() <= 1) return true;
+  const auto distance = [=](std::int64_t number) {
+    return static_cast<std::uint64_t>(number) - least;
+  };
+  const std::size_t tile_rows =
+      std::clamp(tile_rows_per_stretch * stretches.size(), tile_rows_min, tile_rows_max);
+  const auto row_bits = static_cast<unsigned>(std::bit_width(count));
+  const auto tile_bits =
+      static_cast<unsigned>(std::bit_width(distance(greatest) / (count / tile_rows + 1)));
+  if (tile_bits + row_bits >= 64) return false;
+  const std::uint64_t tile_size = std::uint64_t{1} << tile_bits;
+  std::vector<std::uint32_t> buckets;
+  bool is_crowded = false;
+  for (std::uint64_t done = 0, start = 0; done < count;) {
+    std::size_t taken = 0;
+    std::uint64_t next_start = UINT64_MAX;
+    for (Stretch& stretch : stretches) {
+      std::size_t row = stretch.next;
+      if (items.size() < taken + stretch.end - row) items.resize(taken + stretch.end - row);
+      std::uint64_t* item = items.data() + taken;
+      for (const std::size_t end = stretch.end; row < end; ++row) {
+        const std::uint64_t within = distance(numbers[row]) - start;
+        if (within >= tile_size) {
+          next_start = std::min(next_start, start + within);
+          break;
+        }
+        *item++ = within << row_bits | row;
+      }
+      taken += row - std::exchange(stretch.next, row);
+    }
+    const Items tile = std::span(items).first(taken);
+    if (spare.size() < tile.size()) spare.resize(tile.size());
+    Items sorted = std::span(spare).first(tile.size());
+    const unsigned bucket_bits = std::min<unsigned>(std::bit_width(tile.size()), tile_bits);
+    buckets.resize(std::size_t{1} << bucket_bits);
+    is_crowded =
+        is_crowded || !sort_by_buckets(tile, sorted, row_bits + tile_bits - bucket_bits, buckets);
+    if (is_crowded) sorted = sort_by_digits(tile, sorted, row_bits, tile_bits);
+    take_rows(sorted, (std::uint64_t{1} << row_bits) - 1, &rows[done]);
+    done += tile.size();
+    start = next_start;
+  }
+  return true;
+}
+
 }  // namespace
 
 void RadixOrder::reset(std::size_t count) {
@@ -69,6 +189,7 @@ void RadixOrder::reset(std::size_t count) {
 }
 
 void RadixOrder::sort_by(std::span<const std::int64_t> numbers) {
+  if (are_as_they_lie(rows_) && merge_stretches(numbers, rows_, items_, spare_)) return;
   const std::size_t count = rows_.size();
   const auto row_bits = static_cast<unsigned>(std::bit_width(count));
   auto [least, varying] = spread_of(numbers);

@@ -28,10 +28,12 @@ void add_loose(Base& base, const std::vector<FileRef>& files) {
 
 }  // namespace
 
-Compactor::Compactor(ReplicaStore& store, Retention& retention, std::function<void()> on_installed,
+Compactor::Compactor(ReplicaStore& store, Retention& retention, NodeId self,
+                     std::function<void()> on_installed,
                      std::function<void(const FileRef&)> on_damaged)
     : store_(store),
       retention_(retention),
+      self_(self),
       on_installed_(std::move(on_installed)),
       on_damaged_(std::move(on_damaged)) {}
 
@@ -39,6 +41,8 @@ void Compactor::configure(const Config& config) {
   const Settings& settings = config.settings;
   configured_ = true;
   is_live_ = settings.kind == DatasetKind::live;
+  turns_before_ =
+      std::ranges::count_if(config.roster, [this](NodeId node) { return node < self_; });
   format_ = config.level >= FeatureLevel::release_0_9 ? BlockFormat::second : BlockFormat::first;
   has_revisions_ = config.has_side_streams();
   rolls_up_late_ = has_revisions_ && config.level >= FeatureLevel::release_0_10;
@@ -168,6 +172,13 @@ std::uint32_t Compactor::blocks_overdue() const {
   return (weight - std::min(weight, log_budget())) / shape_.block_bytes;
 }
 
+// Saving a block holds up the log's syncs for several milliseconds. A picture can pass one slow
+// replica but not two, so the three take turns. See journal/the-last-milliseconds.md.
+Duration Compactor::wait_for_turn() const {
+  if (!is_live_ || rewrites_.empty() || blocks_overdue() > 0 || retention_.is_pressed()) return {};
+  return turns_before_ * std::min(rewrites_.back().span / 3, timing::rewrite_turn_max);
+}
+
 std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
   const HistoryShape& shape = shape_;
   const Base& base = *store_.base;
@@ -179,7 +190,9 @@ std::optional<BaseStep> Compactor::plan_rewrite(Instant limit) const {
       store_.index.weight() > 0 && store_.log.stored_bytes() > 2 * budget + 8 * shape.segment_bytes;
   const bool wanted = base.at() < peers_base_ ||
                       (base.at() < wanted_by_peer_ && store_.index.weight() < shape.block_bytes);
-  const bool due = store_.index.weight() > budget || finished || clogged || wanted;
+  const bool due =
+      (store_.index.weight() > budget && store_.frontier - wait_for_turn() >= over_budget_at_) ||
+      finished || clogged || wanted;
   const std::optional<Instant> crowded = due ? std::nullopt : past_closed_streams();
   if (!due && !crowded) return {};
   std::optional<Instant> cut = store_.index.cut(base.at(), shape.block_bytes, true);
@@ -224,8 +237,20 @@ bool Compactor::needs_saving_again() const {
          store_.base_has_false_moves();
 }
 
+// Live work goes first, so a block that takes much of its own span has had to wait for a core.
+void Compactor::watch_pace() {
+  const Instant frontier = store_.frontier;
+  const bool is_over_budget = store_.index.weight() > log_budget();
+  over_budget_at_ = is_over_budget ? std::min(over_budget_at_, frontier) : end_of_time;
+  if (!is_over_budget || !is_live_ || frontier == end_of_time) return;
+  const Duration span = rewrites_.empty() ? timing::slow_tick : rewrites_.back().span;
+  if (frontier - wait_for_turn() - span / timing::spans_per_slow_rewrite > over_budget_at_)
+    short_of_time_until_ = frontier + timing::short_of_time_for;
+}
+
 bool Compactor::start_next(bool thorough, std::uint64_t free_bytes) {
   free_bytes_ = free_bytes;
+  watch_pace();
   if (busy_) return false;
   // A replica with no room to catch up never has a current config. It knows no frontier either, so
   // it can only let go of what is beneath its base.
@@ -239,7 +264,9 @@ bool Compactor::start_next(bool thorough, std::uint64_t free_bytes) {
   const Instant limit = store_.below_late_frontier();
   std::optional<BaseStep> step = plan(revision_wanted_ <= limit ? limit : store_.below_frontier());
   const bool must_wait = step && step->to > std::max(limit, base.at());
-  revision_wanted_ = must_wait ? std::min(revision_wanted_, step->to) : end_of_time;
+  // A backlog asks once for all its blocks. A round trip for each would hardly gain on the log.
+  const auto wanted = [&] { return blocks_overdue() > 0 ? store_.below_frontier() : step->to; };
+  revision_wanted_ = must_wait ? std::min(revision_wanted_, wanted()) : end_of_time;
   if (must_wait) step = thorough ? plan_expiry(limit) : std::nullopt;
   // A block that has found no room must not keep a dropped hold from making some.
   if (step && step->rewrite && !trouble_.empty() && configured_ && keeps_too_much()) step.reset();

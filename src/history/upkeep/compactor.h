@@ -12,8 +12,8 @@ namespace freezeframe::storage {
 class Compactor {
  public:
   // `on_installed` follows each change, and `on_damaged` names a file that needs repair.
-  Compactor(ReplicaStore& store, Retention& retention, std::function<void()> on_installed,
-            std::function<void(const FileRef&)> on_damaged);
+  Compactor(ReplicaStore& store, Retention& retention, NodeId self,
+            std::function<void()> on_installed, std::function<void(const FileRef&)> on_damaged);
 
   void configure(const Config& config);
 
@@ -58,6 +58,9 @@ class Compactor {
   // How many whole blocks the log has beyond the size at which it is rewritten.
   std::uint32_t blocks_overdue() const;
 
+  // Whether rewriting has lately taken so long that it will soon fall behind, if it has not.
+  bool is_short_of_time() const { return store_.frontier < short_of_time_until_; }
+
  private:
   struct Rewrite {
     Duration span{};
@@ -71,6 +74,8 @@ class Compactor {
   Spans spans_to_keep() const;
   FormerRollup next_rollups() const;
   std::optional<BaseStep> plan_rollup(Instant limit) const;
+  Duration wait_for_turn() const;
+  void watch_pace();
   std::optional<BaseStep> plan_rewrite(Instant limit) const;
   bool is_cramped() const { return free_bytes_ < 4 * shape_.block_bytes; }
   std::optional<Instant> end_of_a_block_that_fits() const;
@@ -90,6 +95,7 @@ class Compactor {
 
   ReplicaStore& store_;
   Retention& retention_;
+  const NodeId self_;
   const std::function<void()> on_installed_;
   const std::function<void(const FileRef&)> on_damaged_;
   HistoryShape shape_ = store_.shape;
@@ -109,6 +115,9 @@ class Compactor {
   // Once a step of the rollups has found no room, the next covers only so long a span.
   std::optional<Duration> rollup_reach_;
   bool is_live_ = false;
+  std::ptrdiff_t turns_before_ = 0;       // The replicas that rewrite each block ahead of this one.
+  Instant over_budget_at_ = end_of_time;  // The frontier, when the log outgrew its budget.
+  Instant short_of_time_until_ = beginning_of_time;
   Instant wanted_by_peer_ = beginning_of_time;
   Instant peers_base_ = beginning_of_time;
   std::deque<Rewrite> rewrites_;     // As many as make an index.

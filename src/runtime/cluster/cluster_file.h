@@ -1,4 +1,5 @@
-// The cluster file: which nodes there are, and how to reach them. docs/deploy.md has its format.
+// The cluster file: which nodes there are, and how to reach them. docs/operating/deploy.md has its
+// format.
 #pragma once
 
 #include <filesystem>

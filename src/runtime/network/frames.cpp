@@ -69,6 +69,9 @@ Result<std::size_t> FrameReader::frame_size(ByteSpan start) const {
 }
 
 std::span<std::uint8_t> FrameReader::room(std::span<std::uint8_t> common) {
+  // One more call costs less than to move the start of a frame that has outgrown the guess.
+  if (capacity_ == 0 && recent_size_ > guessed_size_max)
+    return common.first(std::min(common.size(), margin_size));
   if (capacity_ == 0 && recent_size_ >= long_frame_size)
     grow_to(std::min(recent_size_ + recent_size_ / 2, guessed_size_max));
   if (capacity_ < long_frame_size || size_ == capacity_) return common;

@@ -197,8 +197,8 @@ void Listener::expel(Peer id, const std::string& cause) {
 }
 
 void Listener::close(Peer id) {
-  const auto closed = visitors_.extract(id);
-  const Entry& entry = closed.mapped();
+  const Entry entry = std::move(visitors_.at(id));
+  visitors_.erase(id);
   memory_ -= entry.memory;
   strangers_.erase(id);
   if (entry.visitor->greeted()) endpoint_.lost.push_back(entry.visitor->peer());

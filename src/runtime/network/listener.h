@@ -1,8 +1,8 @@
 // Accepts connections, and keeps what they cost within bounds.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
-#include <unordered_map>
 
 #include "runtime/network/visitor.h"
 
@@ -55,7 +55,7 @@ class Listener {
   Visitor::Admit admit_ = std::bind_front(&Listener::make_room_for, this);
   Descriptor socket_;
   std::uint64_t accepted_ = 0;
-  std::unordered_map<Peer, Entry> visitors_;
+  boost::unordered_flat_map<Peer, Entry> visitors_;
   std::set<Peer> strangers_;  // Oldest first.
   std::vector<Peer> to_flush_;
   std::size_t memory_ = 0;

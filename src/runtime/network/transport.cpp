@@ -49,8 +49,8 @@ void Transport::deliver_messages_to_self() {
   }
 }
 
-const Descriptor* Transport::sole_socket_to_watch(NodeId node) const {
-  const Descriptor* socket = nullptr;
+const Descriptor* Transport::sole_socket_to_watch(NodeId node, const Descriptor& otherwise) const {
+  const Descriptor* socket = &otherwise;
   for (const auto& [id, links] : links_) {
     if (links.bulk || !links.prompt || links.prompt->has_unsent()) return nullptr;
     if (id == node) socket = links.prompt->socket();

@@ -24,8 +24,9 @@ class Transport final : public Network {
 
   std::optional<int> process_of(NodeId node) const;
 
-  // The one on which the node answers. Null while any link needs events to send what it has.
-  const Descriptor* sole_socket_to_watch(NodeId node) const;
+  // The one on which the node answers, which is `otherwise` if it was never sent anything. Null
+  // while any link needs events to send what it has.
+  const Descriptor* sole_socket_to_watch(NodeId node, const Descriptor& otherwise) const;
 
  private:
   struct Links {

@@ -18,7 +18,7 @@ def _can_stop(site: Site, nodes: list[str]) -> bool:
 
 def _groups(scene: Scene) -> Iterator[Any]:
     """The directory comes first."""
-    statuses = [scene.site.status(dataset) for dataset in scene.groups]
+    statuses = [scene.site.operator().status(dataset) for dataset in scene.groups]
     yield from (status["directory"] for status in statuses[:1] if status and status["directory"])
     yield from (group for status in statuses if status for group in status["groups"])
 

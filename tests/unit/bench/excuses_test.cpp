@@ -119,7 +119,7 @@ Report report_after(const std::vector<Coverage::Outcome>& outcomes, bool struck)
   Coverage coverage;
   coverage.on_fault(struck ? 0 : 1);
   coverage.plan({});
-  for (const Coverage::Outcome outcome : outcomes) coverage.settle({}, outcome);
+  for (const Coverage::Outcome outcome : outcomes) coverage.settle({}, outcome, 0s);
   return {.read_backs_missed = coverage.missed()};
 }
 

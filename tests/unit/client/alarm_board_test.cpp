@@ -142,6 +142,19 @@ TEST(AlarmRuleTest, ItIsStoredAsNoConditionCouldBe) {
   EXPECT_FALSE(AlarmRule::in(R"({"where": 1} > 5)"));
 }
 
+// Catalogues keep this text. docs/internals/stored-formats.md describes it.
+TEST(AlarmRuleTest, ItsStoredTextNeverChanges) {
+  const std::string stored = R"json({"where":"of(\"a\", v) > 5","for_ns":2000000000,)json"
+                             R"("clear":"v < 3","notify":["http://a:1"],"holds":false})";
+  const AlarmRule rule{
+      R"(of("a", v) > 5)", std::chrono::seconds(2), "v < 3", {"http://a:1"}, false};
+  EXPECT_EQ(rule.as_condition(), stored);
+  EXPECT_EQ(AlarmRule::in(stored), rule);
+  EXPECT_EQ(AlarmRule::in(R"({"of a later release":1,)" + stored.substr(1)), rule);
+  EXPECT_EQ(AlarmRule{"v > 5"}.as_condition(),
+            R"({"where":"v > 5","for_ns":0,"clear":"","notify":[],"holds":true})");
+}
+
 TEST(AlarmRuleTest, AUrlMayNameTheServerOrItsPage) {
   for (const char* url : {"http://a:9093/x", "http://a:9093/x/", "https://a/x/api/v2/alerts"})
     EXPECT_EQ(parse_alertmanager_url(url).value().path, "/x/api/v2/alerts");

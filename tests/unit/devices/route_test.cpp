@@ -216,7 +216,9 @@ class Waiting : public testing::Test {
     }
     files.close();
     EXPECT_THAT(inherited(), IsEmpty()) << "it is still in use";
-    path = RunFile::all_in({folder}, ".waiting").at(0);
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      if (entry.path().extension() == ".waiting") path = entry;
+    }
     const std::string text = read_whole_file(path).value();
     return {text.begin(), text.end()};
   }

@@ -2,10 +2,12 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <cmath>
 
 #include "devices/former_runs.h"
 #include "devices/waiting_files.h"
 #include "runtime/files/whole_file.h"
+#include "support/memory_disk.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -38,6 +40,14 @@ class Stored : public testing::Test {
  protected:
   Stored() { make_folders(folder).value(); }
   ~Stored() override { std::filesystem::remove_all(folder); }
+
+  std::vector<std::filesystem::path> files_ending(std::string_view extension) const {
+    std::vector<std::filesystem::path> paths;
+    for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+      if (entry.path().extension() == extension) paths.push_back(entry);
+    }
+    return paths;
+  }
 
   std::filesystem::path folder =
       std::filesystem::path(testing::TempDir()) / fmt::format("stored-{}", getpid());
@@ -85,11 +95,11 @@ TEST_F(TakenUp, AWaitingFileIsSpannedThoughItsMarkerIsHarmedToo) {
     for (const int size : {-1, 0, 16, 40, 50}) {
       leave(killed);
       std::filesystem::remove(path);
-      const auto marker = RunFile::all_in({folder}, killed ? ".running" : ".stopped").at(0);
+      const auto marker = files_ending(killed ? ".running" : ".stopped").at(0);
       size < 0 ? void(std::filesystem::remove(marker)) : std::filesystem::resize_file(marker, size);
       EXPECT_LE(run(killed), heard) << size;
       EXPECT_LE(run(killed), heard) << "no gateway has taken the span over";
-      EXPECT_EQ(RunFile::all_in({folder}, ".witness").size(), 1U);
+      EXPECT_EQ(files_ending(".witness").size(), 1U);
     }
   }
 }
@@ -101,6 +111,134 @@ TEST_F(TakenUp, AWaitingFileThatIsEmptiedOrRemovedIsSpanned) {
     harm < 2 ? std::filesystem::resize_file(path, 0) : void(std::filesystem::remove(path));
     EXPECT_LE(run(killed), heard) << harm;
     EXPECT_LE(run(killed), heard) << "no gateway has taken the span over";
+  }
+}
+
+TEST_F(TakenUp, AFolderThatIsRemovedDuringARunIsSpanned) {
+  leave(false);
+  {
+    const auto feed = Feed::open({}, {.queued_bytes_max = 1 << 20}).value();
+    WaitingFiles files({folder}, *feed);
+    std::filesystem::remove_all(folder);
+    EXPECT_FALSE(files.store(0s));
+    EXPECT_TRUE(files.store(0s));
+  }
+  EXPECT_LE(run(false), heard);
+}
+
+// Each is of a gateway that heard one PMU with its cluster down.
+TEST_F(Stored, TheFoldersOfEarlierReleasesAreTakenUpWhole) {
+  for (const auto& left : std::filesystem::directory_iterator(OLD_DATA)) {
+    SCOPED_TRACE(left.path());
+    const bool killed = left.path().string().ends_with("killed");
+    std::filesystem::remove_all(folder);
+    std::filesystem::copy(left, folder);
+    for (int run = 0; run < 2; ++run) {
+      const auto feed = Feed::open({}, {.queued_bytes_max = 1 << 20}).value();
+      WaitingFiles files({folder}, *feed);
+      const RoutePtr route =
+          feed->visit([](Feed::State& state) { return state.router.routes().at(0); });
+      const ByteSpan records = route->queued();
+      const SensorTime last = Reading::at(&records[records.size() - route->stride()]).time;
+      EXPECT_GT(last - route->front().time, 2500ms);
+      EXPECT_EQ(records.size() / route->stride(),
+                std::llround((last - route->front().time) / 1.0s * route->pmu.data_rate) + 1);
+      EXPECT_EQ(files.lost_from().has_value(), killed);
+      EXPECT_TRUE(!killed || files.lost_from() <= Instant(last.time_since_epoch()));
+      files.store(0s).value();
+      files.close();
+      EXPECT_EQ(files_ending(".witness").size(), 1U);
+    }
+  }
+}
+
+// One run at a time uses it.
+class OneRunsDisk : public RunDisk {
+ public:
+  explicit OneRunsDisk(Disk& disk) : disk_(disk) {}
+
+  bool take(const std::string& name) override { return taken_.insert(name).second; }
+  Result<std::shared_ptr<File>> open(const std::string& name) override { return disk_.open(name); }
+  Result<std::shared_ptr<File>> create(const std::string& name) override {
+    taken_.insert(name);
+    return disk_.create(name);
+  }
+  Result<> rename(const std::string& from, const std::string& to) override {
+    return disk_.rename(from, to);
+  }
+  Result<> remove(const std::string& name) override { return disk_.remove(name); }
+  Result<> sync_folder(const std::string& top) override { return disk_.sync_folder(top); }
+  Result<std::vector<std::string>> list(const std::string& top) override { return disk_.list(top); }
+  Result<std::uint64_t> free_bytes() override { return disk_.free_bytes(); }
+  BootId boot() const override { return disk_.boot(); }
+
+ private:
+  Disk& disk_;
+  std::set<std::string> taken_;
+};
+
+class OnASimulatedDisk : public Stored {
+ protected:
+  struct Run {
+    Run(Disk& disk, const std::filesystem::path& folder)
+        : files(std::make_shared<OneRunsDisk>(disk), {folder}, *feed, nullptr) {}
+
+    std::unique_ptr<Feed> feed = Feed::open({}, {.queued_bytes_max = 1 << 20}).value();
+    WaitingFiles files;
+  };
+
+  // A run hears two records, and stops cleanly. False if its disk fails, and then it ends there.
+  bool hear_and_stop() {
+    Run run(disk, folder);
+    if (!run.files.store(0s)) return false;
+    for (int round = 0; round < 2; ++round) {
+      const Instant arrival = run.feed->clock().now() + 2h * stored;
+      unstored_at = run.feed->clock().retimed(arrival);
+      run.feed->visit([&](Feed::State& state) {
+        const RoutePtr route = state.router.add_route(
+            {{"North", {{"v", field_of(ChannelType::boolean)}}}}, state.inherited);
+        *state.router.add(*route, {.arrival = arrival}) = stored;
+        state.read_through = arrival + 1h;
+      });
+      if (!run.files.store(0s)) return false;
+      unstored_at = end_of_time;
+      ++stored;
+    }
+    run.files.close();
+    return true;
+  }
+
+  MemoryDisk disk;
+  std::uint8_t stored = 0;
+  Instant unstored_at = end_of_time;
+};
+
+// P10 and P11. The second run has the first's files and marker to take over.
+TEST_F(OnASimulatedDisk, AKillOrALossOfPowerAtAnyStepLosesOnlyWhatIsInTheSpan) {
+  constexpr int steps = 70;
+  for (int trial = 0; trial < 4 * steps; ++trial) {
+    SCOPED_TRACE(trial);
+    disk = {};
+    stored = 0;
+    unstored_at = end_of_time;
+    disk.fail_after(trial / 4);
+    const bool are_done = hear_and_stop() && hear_and_stop();
+    disk.heal();
+    if (trial % 4 > 0) disk.lose_power(trial % 4 > 1 ? std::optional(trial) : std::nullopt);
+
+    Run next(disk, folder);
+    std::set<std::uint8_t> found;
+    next.feed->visit([&](Feed::State& state) {
+      for (const RoutePtr& route : state.router.routes()) found.insert(route->queued().back());
+    });
+    const bool has_unstored = found.erase(stored) > 0;
+    EXPECT_EQ(found.size(), stored);
+    const Instant lost_from = next.files.lost_from().value_or(end_of_time);
+    EXPECT_TRUE(has_unstored || lost_from <= unstored_at);
+    if (trial / 4 == steps - 1) {
+      EXPECT_TRUE(are_done);
+      EXPECT_EQ(lost_from, end_of_time) << "a clean stop leaves no span";
+    }
   }
 }
 

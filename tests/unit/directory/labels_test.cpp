@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "catalog_rig.h"
+#include "directory/health.h"
+#include "directory/losses.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -54,6 +56,59 @@ TEST_F(LabelChanges, ApplyOnlyPastWhatTheGroupMayHaveAnswered) {
   EXPECT_TRUE(live().knows_labels(version));
   EXPECT_THAT(names_at(12s), ElementsAre("north", "south"));
   EXPECT_THAT(names_at(12s + 1ns), ElementsAre("new", "south"));
+}
+
+struct RemovedHome : LabelChanges {
+  RemovedHome() { EXPECT_TRUE(change(RemoveGroup{home})); }
+
+  bool may_rest() {
+    const Edits edits = let_rest(live(), *catalog.find(home));
+    return !edits.empty() && apply_entry({.edits = edits}, catalog);
+  }
+
+  const GroupId taker = live().groups.front();
+  const GroupId home = live().groups.back();
+  const SensorId sensor = live().find(north)->group == home ? north : south;
+};
+
+TEST_F(RemovedHome, RestsOnceItIsEmptyAndEveryChangeHasItsInstant) {
+  ASSERT_TRUE(change(MoveSensors{"live", {{north, taker}, {south, taker}}}));
+  ASSERT_EQ(live().find(sensor)->home(), home);
+  const Catalog emptied = catalog;
+  ASSERT_TRUE(rename(sensor, "new", 10s));
+  EXPECT_FALSE(may_rest());
+  catalog = emptied;
+  EXPECT_TRUE(may_rest());
+  EXPECT_EQ(catalog.find(home)->rests_with,
+            std::ranges::count(live().sensors, home, &Sensor::home));
+}
+
+TEST_F(RemovedHome, DoesNotRestWhileItHasASensor) { EXPECT_FALSE(may_rest()); }
+
+TEST_F(RemovedHome, FixesAChangeOnlyPastWhatTheSensorsOtherGroupsMayHaveAnswered) {
+  ASSERT_TRUE(change(MoveSensors{"live", {{sensor, taker}}}));
+  const Config unaware{.bound = Instant(9s), .settings = settings_for(live(), taker)};
+  ASSERT_TRUE(rename(sensor, "new", 10s));
+  const Config told{.bound = Instant(15s), .settings = settings_for(live(), taker)};
+  const ReplicaStatus at_home{
+      .config = Config{.bound = Instant(12s), .settings = settings_for(live(), home)},
+      .clock = Instant(12s)};
+  EXPECT_FALSE(fix_labels(live(), home, at_home, {{taker, &unaware}}));
+  const auto fixed = fix_labels(live(), home, at_home, {{taker, &told}});
+  ASSERT_TRUE(fixed && apply_entry({.edits{*fixed}}, catalog));
+  EXPECT_EQ(live().labels_changed, Instant(15s));
+}
+
+TEST_F(RemovedHome, ThatTheCatalogueHasLostKeepsItFromGivingIds) {
+  Losses losses;
+  for (const GroupId group : live().groups) {
+    const Nodes roster = replicas_of(*catalog.find(group));
+    const Config config{.roster = roster, .settings = settings_for(live(), group)};
+    for (const NodeId node : roster)
+      losses.on_status(node, group, taker, {.config = config, .intact = true});
+  }
+  EXPECT_FALSE(losses.unheard_of(live()));
+  EXPECT_EQ(losses.unheard_of(CatalogRig(2, 0).live()), home);
 }
 
 TEST_F(LabelChanges, RefuseARegistrationThatWentByTheOldNames) {

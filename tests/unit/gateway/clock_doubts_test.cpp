@@ -40,7 +40,7 @@ class Doubts : public testing::Test {
 
   bool is_in_doubt(Instant stamp) {
     if (gateway->seat.machine)
-      std::ranges::copy(gateway->core().take_doubts(), std::back_inserter(doubts));
+      std::ranges::copy(gateway->core().doubts()->take(), std::back_inserter(doubts));
     return std::ranges::any_of(doubts, [&](const ClockDoubt& each) {
       return each.sensor == sensor && each.from <= stamp && stamp <= each.to;
     });
@@ -95,16 +95,52 @@ TEST_F(Doubts, AScriptWhoseClockDriftsAheadSavesNoRecordAtItsFalseTimeUnmarked) 
   EXPECT_GT(false_times, 0U);
 }
 
+TEST_F(Doubts, NoRecordIsStoredBeforeItsSpanIsKept) {
+  ClockDoubts& found = *start(300ms).core().doubts();
+  bool is_called = false;
+  found.set_keeper([&] { is_called = true; });
+  const auto run = [&](int rounds) {
+    rig.run_rounds(rounds, [&](std::uint64_t seq) {
+      gateway->send({sensor, seq, rig.now() + 300ms});
+    });
+  };
+  const auto saved = [&] { return gateway->by_key.size(); };
+  run(500);
+  EXPECT_TRUE(is_called);
+  doubts = found.take();
+  ASSERT_FALSE(doubts.empty());
+  run(100);
+  EXPECT_EQ(saved(), 0U);
+
+  for (int turns = 0; turns < 100; ++turns) {
+    std::ranges::copy(found.take(), std::back_inserter(doubts));
+    found.on_kept();
+    run(10);
+  }
+
+  // The span's renewal is never kept, so records go on only up to its end.
+  run(5000);
+  EXPECT_GT(saved(), 3000U);
+  EXPECT_LT(saved(), 6000U);
+  const Records stored = rig.stored();
+  EXPECT_LE(std::ranges::max(stored.stamp), doubts.back().to);
+
+  doubts = found.take();
+  found.on_kept();
+  rig.run_for(1s);
+  EXPECT_EQ(rig.stored().size(), 6600U);
+}
+
 TEST_F(Doubts, AScriptWithARightClockHasNone) {
   gateway = &rig.add_gateway({sensor}, {});
   rig.run_rounds(2000, [&](std::uint64_t seq) { gateway->send({sensor, seq, rig.now()}); });
-  EXPECT_TRUE(gateway->core().take_doubts().empty());
+  EXPECT_TRUE(gateway->core().doubts()->take().empty());
 }
 
 TEST_F(Doubts, AGatewayThatTheNodesSetRightAtItsStartHasNone) {
   start(300ms);
   rig.run_rounds(2000, [&](std::uint64_t seq) { gateway->send({sensor, seq, rig.now()}); });
-  EXPECT_TRUE(gateway->core().take_doubts().empty());
+  EXPECT_TRUE(gateway->core().doubts()->take().empty());
 }
 
 TEST_F(Doubts, TheyLastOnlyWhileTheNodesDisagree) {
@@ -156,7 +192,7 @@ TEST_F(Doubts, SamplesThatCameBeforeARightClockWasConfirmedHaveNone) {
   hear_samples(300);
   gateway->seat.cut_off_from.reset();
   hear_samples(1000);
-  EXPECT_TRUE(gateway->core().take_doubts().empty());
+  EXPECT_TRUE(gateway->core().doubts()->take().empty());
 }
 
 // Their fractions show that the nodes are wrong.

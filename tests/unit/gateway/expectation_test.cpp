@@ -107,6 +107,18 @@ struct ExpectationsOfAPair : testing::Test {
     });
   }
   Duration lag() { return rig.now() - rig.frontier(); }
+  void give_the_second_up() {
+    for (Station* each : {&writer, &standby}) each->core().expect(second, {0ms});
+    report_for(250ms, {});
+  }
+  void expect_the_second_awaited() {
+    EXPECT_LE(lag(), 220ms);
+    EXPECT_EQ(writer.write({second, ++seq, rig.now() - 150ms}).verdict, Verdict::saved);
+  }
+  static bool is_the_standbys_word(const KeyMessage& message) {
+    const auto* ask = std::get_if<AskWriter>(&message);
+    return ask != nullptr && ask->awaited;
+  }
 
   Rig rig{{.lateness = 200ms}};
   SensorId first = rig.add_sensor(0, {.rate = 1000, .rising = true});
@@ -118,8 +130,7 @@ struct ExpectationsOfAPair : testing::Test {
 };
 
 TEST_F(ExpectationsOfAPair, ASensorThatIsAwayForBothIsNotWaitedFor) {
-  for (Station* each : {&writer, &standby}) each->core().expect(second, {0ms});
-  report_for(250ms, {});
+  give_the_second_up();
   EXPECT_LE(lag(), 20ms);
 }
 
@@ -132,23 +143,70 @@ TEST_F(ExpectationsOfAPair, OneThatTheStandbyHearsHasItsUsualLatenessAndItsNextR
   EXPECT_EQ(writer.write({second, ++seq, rig.now() - 40ms}).verdict, Verdict::saved);
 }
 
-TEST_F(ExpectationsOfAPair, AnOutageDoesNotEndTheStandbysWord) {
+TEST_F(ExpectationsOfAPair, AStandbyThatIsSilentMayHearTheSensorSoItStaysAwaited) {
   writer.core().expect(second, {0ms});
-  rig.pause_group(0, true);
-  rig.loses = [](const KeyMessage& message) { return std::holds_alternative<AskWriter>(message); };
-  report_for(2s, {});
-  rig.pause_group(0, false);
-  report_for(400ms, {});
-  EXPECT_GE(lag(), 200ms);
-  EXPECT_LE(lag(), 220ms);
+  standby.seat.paused = true;
+  report_for(3s, {&standby});
+  expect_the_second_awaited();
 }
 
-TEST_F(ExpectationsOfAPair, AGatewayThatIsLeftAloneGivesASensorUpByItself) {
-  for (Station* each : {&writer, &standby}) each->core().expect(second, {0ms});
+TEST_F(ExpectationsOfAPair, WhatTheyAgreedOfOneAbsenceDoesNotHoldForTheNext) {
+  give_the_second_up();
+  rig.loses = is_the_standbys_word;
+  for (Station* each : {&writer, &standby}) each->core().expect(second, {});
+  report_for(300ms, {&writer, &standby});
+  writer.core().expect(second, {0ms});
+  report_for(400ms, {&standby});
+  expect_the_second_awaited();
+}
+
+TEST_F(ExpectationsOfAPair, AWordFromBeforeTheAbsenceGivesNothingUp) {
+  std::optional<AskWriter> held_up;
+  rig.loses = [&](const KeyMessage& message) {
+    if (is_the_standbys_word(message) && !held_up) held_up = std::get<AskWriter>(message);
+    return is_the_standbys_word(message);
+  };
+  standby.core().expect(second, {0ms});
+  report_for(200ms, {&writer});
+  standby.core().expect(second, {});
+  writer.core().expect(second, {0ms});
+  ASSERT_TRUE(held_up);
+  writer.core().on_message(peer_of(NodeId{0}), {GroupId{0}, KeyMessage{*held_up}},
+                           writer.seat.now());
+  report_for(400ms, {&standby});
+  expect_the_second_awaited();
+}
+
+TEST_F(ExpectationsOfAPair, OneThatReturnsForTheStandbyAloneIsAwaitedAgain) {
+  give_the_second_up();
+  standby.core().expect(second, {});
+  report_for(500ms, {&standby});
+  expect_the_second_awaited();
+}
+
+TEST_F(ExpectationsOfAPair, WhatTheyAgreedOutlastsTheStandby) {
+  give_the_second_up();
+  standby.seat.paused = true;
+  report_for(2s, {});
+  EXPECT_LE(lag(), 20ms);
+}
+
+TEST_F(ExpectationsOfAPair, WhatTheyAgreedDelaysNoTakeoverAndOutlastsIt) {
+  give_the_second_up();
+  report_for(500ms, {});
+  writer.seat.paused = true;
+  report_for(100ms, {});
+  EXPECT_EQ(standby.core().status().groups_writing, 1U);
+  report_for(1500ms, {});
+  EXPECT_LE(lag(), 20ms);
+}
+
+TEST_F(ExpectationsOfAPair, OneThatTheWriterHeardIsAwaitedAfterATakeover) {
+  standby.core().expect(second, {0ms});
+  report_for(300ms, {&writer});
   writer.seat.paused = true;
   report_for(2s, {});
-  EXPECT_EQ(standby.core().status().groups_writing, 1U);
-  EXPECT_LE(lag(), 20ms);
+  EXPECT_EQ(standby.write({second, ++seq, rig.now() - 150ms}).verdict, Verdict::saved);
 }
 
 }  // namespace

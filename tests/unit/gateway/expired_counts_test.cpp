@@ -42,9 +42,13 @@ TEST_P(SeveralCounts, EachExpiresAsFarAsItsOwnRecords) {
   for (int wait = 0; write(3, 1) == "saved" && wait < 100; ++wait) pass(10);
   ASSERT_EQ(write(3, 1), "unknown");
   restart();
+  // Each verdict takes 50 ms, so those that need 330 to be kept come before it expires.
   for (const std::uint32_t session : {1, 2}) {
-    for (const std::uint64_t seq : {10, 15, 20}) EXPECT_EQ(write(session, seq), "unknown") << seq;
+    EXPECT_EQ(write(session, 20), "unknown") << session;
     EXPECT_EQ(write(session, 325), "out_of_order") << session;
+  }
+  for (const std::uint32_t session : {1, 2}) {
+    for (const std::uint64_t seq : {10, 15}) EXPECT_EQ(write(session, seq), "unknown") << seq;
   }
 }
 

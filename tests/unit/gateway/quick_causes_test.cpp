@@ -128,6 +128,33 @@ TEST(FrequentChains, DoNotWaitForTheirQuestionsOnceTheLinksAreSlow) {
   EXPECT_LT(north.core().status().batches - batches, 300U);
 }
 
+TEST(FrequentChains, HurryNoBatchForASensorThatReportsMoreOftenThanAnyCause) {
+  Rig rig({.groups = 2});
+  rig.on_demand = true;
+  const SensorId relay = rig.add_sensor(0, {.rate = 0.2});
+  const SensorId pmu = rig.add_sensor(0, {.rate = 1000});
+  const SensorId breaker = rig.add_sensor(1);
+  Station& north = rig.add_gateway({relay, pmu});
+  Station& south = rig.add_gateway({breaker}, {.slot = "south"});
+  rig.hop = 1ms;
+  std::uint64_t chains = 0;
+  const auto send = [&](std::uint64_t seq) {
+    north.send({pmu, seq, rig.now()});
+    if (seq % 31 != 0) return;
+    north.send({relay, ++chains, rig.now()});
+    south.send({breaker, chains, rig.now(), 0, {rig.token({relay, chains})}});
+  };
+  rig.run_rounds(31 * 40, send);
+  const std::uint64_t batches = north.core().status().batches;
+  for (int chain = 0; chain < 32; ++chain) {
+    rig.run_rounds(31, send);  // The last of them begins a chain.
+    rig.run_rounds(1, send);
+    EXPECT_EQ(rig.carried<CauseNews>(), 3 * chains);
+    rig.run_rounds(30, send);
+  }
+  EXPECT_LT(north.core().status().batches - batches, 2 * 400U);
+}
+
 TEST(ReportsOfACause, CountOnlyFromTwoReplicasThatHoldOneBatchInOneTerm) {
   Rig rig({});
   const Token token = rig.token({rig.add_sensor(0), 1});

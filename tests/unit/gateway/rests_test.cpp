@@ -1,6 +1,8 @@
 // A gateway rests between pictures, and says so in its batches.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "unit/gateway/rig.h"
 
 namespace freezeframe::gateway {
@@ -75,6 +77,23 @@ class Rests : public testing::TestWithParam<bool> {
 
 TEST_P(Rests, WithRoomOneBatchComesBetweenPictures) {
   EXPECT_NEAR(run(1000, true), 200, 2);
+  EXPECT_LE(worst_lag(), 1ms);
+}
+
+TEST_P(Rests, NoneDoesWhileMostReplicasSayThatTheyAreBusy) {
+  std::set<NodeId> busy;
+  for (Station* gateway : gateways) {
+    gateway->seat.hears = [&busy](Message& message) {
+      auto* update = std::get_if<RowUpdate>(std::get_if<GroupMessage>(&message.body));
+      if (update != nullptr) update->busy = busy.contains(update->row.from);
+    };
+  }
+  busy = {NodeId{0}};
+  EXPECT_NEAR(run(1000, true), 200, 2);
+  busy = {NodeId{0}, NodeId{2}};
+  EXPECT_NEAR(run(1000, true), 100, 3);
+  busy = {};
+  EXPECT_NEAR(run(1000, true), 200, 3);
   EXPECT_LE(worst_lag(), 1ms);
 }
 

@@ -144,6 +144,55 @@ TEST(Seal, NothingGathersForAScriptOrAPromptSourceOrWithNoTimes) {
   }
 }
 
+// Runs for 600 ms, in which the gateway hears nothing while it lets acks gather.
+struct GatheringAcks {
+  GatheringAcks(Duration lateness, bool prompt, bool pictures) : rig({.lateness = lateness}) {
+    rig.on_demand = true;
+    source.sensor = rig.add_sensor(0);
+    source.prompt = prompt;
+    Station& gateway = rig.add_gateway({source.sensor});
+    gateway.core().add_source(source);
+    const Peer reader = rig.add_seat().peer;
+    Uptime unread_until = long_ago;
+    for (std::uint64_t tick = 0; tick < 12'000; ++tick) {
+      const Read read{ReadId(tick), PictureQuery{rig.now() + 3ms}, 1s, true, true};
+      for (std::uint32_t node = 0; pictures && tick % 200 == 0 && node < 3; ++node)
+        rig.carry(reader, peer_of(NodeId{node}), {GroupId{}, ReadMessage(read)});
+      const Uptime now = gateway.seat.now().steady;
+      gateway.seat.paused = now < unread_until;
+      rig.run_for(Rig::tick);
+      if (const std::optional<Uptime> until = gateway.core().let_acks_gather(gateway.seat.due)) {
+        ++count;
+        longest = std::max(longest, *until - now);
+        gateway.seat.due = unread_until = *until;
+      }
+    }
+    status = gateway.core().status();
+  }
+
+  BusySource source;
+  Rig rig;
+  std::uint64_t count = 0;
+  Duration longest{};
+  GatewayStatus status;
+};
+
+TEST(Seal, MostAcksGatherButForLessThanAnInstantTakesToSeal) {
+  const GatheringAcks run(2ms, false, true);
+  EXPECT_GT(run.count, run.status.batches / 4);
+  EXPECT_LT(run.count, run.status.batches * 9 / 10);
+  EXPECT_GT(run.longest, 1ms);
+  EXPECT_LT(run.longest, 2ms);
+  EXPECT_GT(run.status.saved, 11'000U);
+  EXPECT_EQ(run.status.rejected, 0U);
+}
+
+TEST(Seal, NoAckGathersBesideAPromptSourceOrQuickSealsOrBeforeAnyPicture) {
+  EXPECT_EQ(GatheringAcks(2ms, true, true).count, 0U);
+  EXPECT_EQ(GatheringAcks(200us, false, true).count, 0U);
+  EXPECT_EQ(GatheringAcks(2ms, false, false).count, 0U);
+}
+
 // Devices at 60 frames a second, on a path of 80 ms, under 50 pictures a second.
 TEST(Seal, GatheringEndsBeforeTheSoonestOfSealsThatVary) {
   Rig rig({});

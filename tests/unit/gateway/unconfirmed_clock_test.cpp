@@ -188,7 +188,7 @@ TEST_F(SpoolOfAnUnconfirmedRun, IsInDoubtAfterAReboot) {
   rig.pause_group(0, false);
   Station& next = start(0s);
   rig.run_for(1s);
-  const std::vector<ClockDoubt> doubts = next.core().take_doubts();
+  const std::vector<ClockDoubt> doubts = next.core().doubts()->take();
   ASSERT_EQ(doubts.size(), 1U);
   EXPECT_EQ(doubts[0].sensor, sensor);
   EXPECT_LE(doubts[0].from, first);
@@ -201,7 +201,7 @@ TEST_F(SpoolOfAnUnconfirmedRun, IsNotInDoubtInTheSameBoot) {
   Station& next = start(0s);
   rig.run_for(1s);
   EXPECT_EQ(next.recovered.size(), 30U);
-  EXPECT_TRUE(next.core().take_doubts().empty());
+  EXPECT_TRUE(next.core().doubts()->take().empty());
 }
 
 TEST_F(SpoolOfAnUnconfirmedRun, AlsoIfTheNextBootHasRunLongerAndHasAWrongClock) {

@@ -59,7 +59,7 @@ TEST_F(Newcomer, CallsWhatItHasYetToFetchNeitherExpiredNorDamaged) {
 TEST_F(Newcomer, FetchesFromNewToOldAndFromBothPeers) {
   take_base();
   newcomer->put_off_backfill(long_ago);
-  std::set<Peer> asked;
+  std::set<NodeId> sources;
   std::set<Instant> ends;
   for (Instant last = end_of_time; !unfetched().empty();
        newcomer.run_with({&first, &second}, 2ms)) {
@@ -70,9 +70,15 @@ TEST_F(Newcomer, FetchesFromNewToOldAndFromBothPeers) {
       ASSERT_TRUE(newcomer.ask(PictureQuery{end + 1ns}));
     }
     newcomer.run(4ms * traffic.below(4));
-    for (const auto& [to, message] : newcomer.sent) asked.insert(to);
+    // Most requests come and go within `run_with`, but each answer is still to be sent.
+    for (Rig* peer : {&first, &second}) {
+      peer->run(2ms);
+      for (const auto& [to, message] : peer->sent) {
+        if (std::holds_alternative<FileChunk>(message)) sources.insert(peer->node);
+      }
+    }
   }
-  EXPECT_EQ(asked.size(), 2);
+  EXPECT_EQ(sources.size(), 2);
   EXPECT_GT(ends.size(), 4);
   traffic.check_all(newcomer);
 }

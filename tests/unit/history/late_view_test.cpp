@@ -563,6 +563,16 @@ TEST_P(LateView, TheBaseWaitsForAnIdleSideStreamAndSaysSo) {
   EXPECT_EQ(rig->revision_wanted(), end_of_time);
 }
 
+TEST_P(LateView, ABacklogAsksASideStreamOnceForAllItsBlocks) {
+  rig.configure(group.config);
+  group.config.revisions_from.reset();  // So that the side streams send nothing.
+  group.grow(200);
+  group.config.revisions_from = beginning_of_time;
+  group.feed(rig, false);
+  ASSERT_GT(rig->usage().blocks_overdue, 1U);
+  EXPECT_GE(rig->revision_wanted(), rig->settled() - 1ns);
+}
+
 TEST_P(LateView, TheBaseRisesForAPeerThoughSideStreamsAlwaysTrail) {
   rig.shape.log_bytes = rig.shape.block_bytes = rig.shape.block_bytes_max = 1 << 20;
   rig.restart();

@@ -16,7 +16,8 @@ void Rig::stop() {
 }
 
 Result<> Rig::open() {
-  history_ = TRY(History::open(disk, workers, *this, GroupId{0}, "group", *this, shape));
+  history_ =
+      TRY(History::open(disk, workers, *this, GroupId{0}, "group", *this, shape, {nullptr, node}));
   if (config_) configure(Config(*config_));
   return {};
 }

@@ -271,6 +271,37 @@ TEST_P(ScanOfRuns, AsksAgainForRunsThatCameSpoilt) {
 INSTANTIATE_TEST_SUITE_P(EachKind, ScanOfRuns,
                          testing::Values(DatasetKind::live, DatasetKind::archive));
 
+bool is_sorted_stably(RadixOrder& radix, const std::vector<std::int64_t>& numbers) {
+  std::vector<std::uint32_t> expected(numbers.size());
+  std::iota(expected.begin(), expected.end(), 0);
+  std::ranges::stable_sort(expected, {}, [&](std::uint32_t row) { return numbers[row]; });
+  radix.reset(numbers.size());
+  radix.sort_by(numbers);
+  return radix.rows() == expected;
+}
+
+// With ties, bursts, long silences, and spans of up to all 64 bits.
+TEST(RadixOrder, IsAStableSortOfRisingStretches) {
+  std::mt19937_64 random(1);
+  RadixOrder radix;
+  for (int round = 0; round < 300; ++round) {
+    const std::uint64_t origin = random();
+    const std::uint64_t phase_mask = UINT64_MAX >> random() % 64;
+    const std::uint64_t jitter_mask = UINT64_MAX >> (24 + random() % 40) >> 1;
+    const std::uint64_t period = random() % 2 * (random() >> (24 + random() % 40));
+    std::vector<std::int64_t> numbers;
+    for (std::size_t left = 1 + random() % 100; left > 0; --left) {
+      std::uint64_t number = origin + round % 2 * (random() & phase_mask);
+      for (std::size_t rows = 1 + random() % 300; rows > 0; --rows) {
+        number += period + (round % 3 == 0 && random() % 500 == 0 ? phase_mask : 0);
+        numbers.push_back(
+            static_cast<std::int64_t>(number + (random() & jitter_mask) % (period + 1)));
+      }
+    }
+    ASSERT_TRUE(is_sorted_stably(radix, numbers)) << "in round " << round;
+  }
+}
+
 TEST(RadixOrder, IsAStableSortOfAnyNumbers) {
   std::mt19937_64 random(1);
   RadixOrder radix;
@@ -279,12 +310,7 @@ TEST(RadixOrder, IsAStableSortOfAnyNumbers) {
     std::uint64_t mask = random() >> random() % 64;
     mask <<= random() % 40;
     for (std::int64_t& number : numbers) number = static_cast<std::int64_t>(random() & mask);
-    std::vector<std::uint32_t> expected(numbers.size());
-    std::iota(expected.begin(), expected.end(), 0);
-    std::ranges::stable_sort(expected, {}, [&](std::uint32_t row) { return numbers[row]; });
-    radix.reset(numbers.size());
-    radix.sort_by(numbers);
-    ASSERT_TRUE(radix.rows() == expected) << "in round " << round;
+    ASSERT_TRUE(is_sorted_stably(radix, numbers)) << "in round " << round;
   }
 }
 

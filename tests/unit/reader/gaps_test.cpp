@@ -60,6 +60,18 @@ TEST(Gaps, AReportThatIsHalfAPeriodOverdueIsMissed) {
               ElementsAre(gap(110, 130, 1), gap(150, 180, 2), gap(180, 200)));
 }
 
+TEST(Gaps, AreJoinedAlikeInWhateverOrderTheSilencesCome) {
+  Dataset dataset;
+  dataset.sensors.push_back({});
+  const auto gaps_of = [&](std::vector<Silence> silences) {
+    return GapFinder(dataset, {SensorId{}}, at(100), at(200)).finish(end_of_time, silences);
+  };
+  const Silence of_a_gateway{.from = at(110), .to = at(150)};
+  const Silence of_a_script{.from = at(110), .to = at(150), .kind = Silence::Kind::until_record};
+  const Silence next{.from = at(150), .to = at(180)};
+  EXPECT_EQ(gaps_of({of_a_gateway, of_a_script, next}), gaps_of({of_a_script, of_a_gateway, next}));
+}
+
 TEST(Gaps, OfAGatewaysSilencesAreJoinedOnlyIfThoseOverlap) {
   const auto gaps_with = [](std::int64_t second_from) {
     return Case{.sensor = {}, .absences = {{{}, at(110), at(150)}, {{}, at(second_from), at(180)}}}

@@ -76,6 +76,35 @@ TEST_F(EventLoopTest, ASleepUntilANodeIsHeardEndsWithItsMessageATimerOrATask) {
   loop.stop();
 }
 
+// A loop that has been held up, as at its start, must read all its input, and so ends a sleep
+// early. One that never slept would read at once every time.
+TEST_F(EventLoopTest, NoInputEndsASleepUntilANodeIsHeardThatWasNeverAsked) {
+  const Descriptor always_ready(eventfd(1, 0));
+  const auto sleeps_through_input = [&] {
+    std::promise<Uptime> read_at;
+    std::future<Uptime> read = read_at.get_future();
+    const Uptime due = loop.call([&] {
+      const Uptime soon = steady_now() + 20ms;
+      loop.sleep_until_heard(NodeId{77});
+      loop.at(soon, [] {});
+      require(loop.watch(always_ready.get(), EventLoop::Interest::readable, [&] {
+        loop.unwatch(always_ready.get());
+        read_at.set_value(steady_now());
+      }));
+      return soon;
+    });
+    const bool slept = read.get() >= due;
+    loop.call([] {});  // The handler has let go of the promise.
+    return slept;
+  };
+  int in_a_row = 0;
+  EXPECT_TRUE(eventually([&] {
+    in_a_row = sleeps_through_input() ? in_a_row + 1 : 0;
+    return in_a_row == 3;
+  }));
+  loop.stop();
+}
+
 TEST_F(EventLoopTest, ACrowdsRequestsAllArriveInOrderAmongOtherMessages) {
   const auto node = cluster.node(0);
   ASSERT_TRUE(station->reaches(node_0, 0));

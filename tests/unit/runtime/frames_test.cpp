@@ -100,6 +100,30 @@ TEST(Frames, LongOnesAreReceivedInPlaceAndTheirBodiesOutliveTheReader) {
   }
 }
 
+TEST(Frames, OnlyTheFirstOfManyVeryLongOnesIsCopied) {
+  constexpr std::size_t frames = 20;
+  Fetched fetched;
+  fetched.batches.push_back({.body = SharedBytes(Bytes(600'000, 7))});
+  Outbox outbox;
+  outbox.add(Message{GroupId{1}, GroupMessage{fetched}});
+  const Bytes frame = drain(outbox);
+  FrameReader reader;
+  reader.allow_messages();
+  Bytes common(256 << 10);
+  std::size_t copied = 0;
+  for (std::size_t sent = 0; sent < frames; ++sent) {
+    for (ByteSpan rest = frame; !rest.empty();) {
+      const std::span<std::uint8_t> room = reader.room(common);
+      const std::size_t size = std::min(room.size(), rest.size());
+      std::copy_n(rest.begin(), size, room.begin());
+      rest = rest.subspan(size);
+      if (room.data() == common.data()) copied += size;
+      ASSERT_TRUE(reader.feed(room.first(size), ignore));
+    }
+  }
+  EXPECT_LT(copied, frame.size());
+}
+
 TEST(Frames, BodiesThatAreNotCopiedComeOutInTheirPlaces) {
   Fetched fetched;
   for (std::uint8_t each = 0; each < 60; ++each) {

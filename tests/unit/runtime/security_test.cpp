@@ -88,7 +88,8 @@ TEST_F(SecurityTest, EachRoleMaySendExactlyItsOwnKindsOfMessage) {
                      "AddGroup",        "ReplaceReplica", "AddHold",         "AskChunk",
                      "Fetch",           "NoteRecovery",   "RestoreEntry",    "Seed",
                      "DropDataset",     "DropHold",       "SetReplaceAfter", "RemoveGroup",
-                     "NoteCredentials", "AddTrigger",     "DropTrigger",     "SetAngles"};
+                     "NoteCredentials", "AddTrigger",     "DropTrigger",     "SetAngles",
+                     "SetChannelTags"};
   EXPECT_EQ(accepted_from(Role::reader), reader);
   EXPECT_EQ(accepted_from(Role::writer), writer);
   EXPECT_EQ(accepted_from(Role::admin), admin);

@@ -171,7 +171,7 @@ TEST(ALateBacklog, TakesWhatALiveStreamLeavesAndHardlyDelaysIt) {
     }
     worst_lag = std::max(worst_lag, now - (start + static_cast<std::int64_t>(live.acked) * 4ms));
   }
-  EXPECT_LE(worst_lag, 150ms);
+  EXPECT_LE(worst_lag, 80ms);
   EXPECT_GE(late.acked * late_bytes, 5'000'000U);  // Half of what was to spare.
 }
 

@@ -25,6 +25,7 @@ class Resending : public testing::Test, public Network {
     if (to != peer_of(replica)) return;
     const auto& body = std::get<GroupMessage>(message.body);
     if (const auto* append = std::get_if<Append>(&body)) batches.push_back(append->batch.number);
+    if (const auto* append = std::get_if<Append>(&body)) ack_times = append->ack_times;
     if (const auto* poll = std::get_if<Poll>(&body)) last_poll = *poll;
   }
 
@@ -40,6 +41,7 @@ class Resending : public testing::Test, public Network {
   const Nodes roster{replica, NodeId{1}, NodeId{2}};
   std::vector<std::uint64_t> batches;
   Poll last_poll;
+  AckTimes ack_times;
   Now now{Instant{1'800'000'000s}, Uptime(1h)};
   StreamWriter writer{*this, {.roster = roster}};
 };
@@ -78,6 +80,21 @@ TEST_F(Resending, ABatchThatWasRefusedGoesAgainButNotAtEveryPoll) {
   EXPECT_THAT(batches, testing::Each(1));
   EXPECT_GE(batches.size(), 5);
   EXPECT_LE(batches.size(), 8);
+}
+
+// Its replica would otherwise be taken for a straggler.
+TEST_F(Resending, AnAckThatMayHaveLainUnreadIsNotTimed) {
+  const auto times_after_ack = [&](std::uint64_t held) {
+    now.steady += 1ms;
+    run_for(1ms, [&] {
+      return RowUpdate{Row{.from = replica, .entries = {{.stream = stream, .held = held}}}};
+    });
+    writer.send(now.wall, {}, now);
+    return ack_times.size();
+  };
+  writer.stop_listening();
+  EXPECT_EQ(times_after_ack(10), 0);
+  EXPECT_EQ(times_after_ack(11), 1);
 }
 
 }  // namespace
