@@ -153,7 +153,7 @@ def greeting_to(node: Any, folder: Path) -> bytes:
 
 
 def to_the_directory(request: int, kind: int, body: bytes) -> bytes:
-    """As in docs/internals/formats.md."""
+    """As in docs/formats.md."""
     return b"\xf3" + sized(sized(struct.pack("<IB", 0xFFFFFFFF, 4),
                                  sized(struct.pack("<QB", request, kind), body)))
 

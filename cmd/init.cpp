@@ -41,7 +41,7 @@ void report(const ClusterFile& cluster, bool json) {
   fmt::print("{}", json ? json_line(whole) : table.take());
 }
 
-// See docs/operating/sizing.md.
+// See docs/sizing.md.
 void say_what_it_can_take(const ClusterFile& cluster) {
   constexpr double millions_on_small_nodes = 0.4;
   constexpr double millions_on_large_nodes = 2;

@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each key decision: the problem, the options with their numbers, the wrong guesses and the choice. An entry
-tells what was true when it was measured. [The manual](../docs/internals/architecture.md) describes the product as it is now, and
+tells what was true when it was measured. [The manual](../docs/architecture.md) describes the product as it is now, and
 [performance](../docs/performance.md) has the current figures.
 
 *Tidewater* is the reference load: 40,000 sensors at 1,000 records a second, on 100 groups of three nodes. *The floor*,

@@ -2,7 +2,7 @@
 
 **The problem.** A clone of a cluster's disks, at the same addresses and paths, looks exactly like a restart. Release 0.8.0 guessed from places, birth times and lulls. A clone that ran while its original was down took the tier over: `restore` gave the clone's records, and a week later the clone's retention deleted the original's. A cluster that had really moved stopped uploading until an operator came.
 
-**The rule.** Nobody need know which is the copy, if neither deletes what they share. A cluster in which no keeper lives begins a branch, and deletion waits for an operator (O9 in docs/operating/tier.md, and `model/keeper.pml`).
+**The rule.** Nobody need know which is the copy, if neither deletes what they share. A cluster in which no keeper lives begins a branch, and deletion waits for an operator (O9 in docs/tier.md, and `model/keeper.pml`).
 
 | Option | Why not, or why |
 |---|---|

@@ -253,7 +253,7 @@ Its `lateness` is 2, and the floor waits out none. **No read was refused, no ans
 
 **The goals of 10 ms and of 1.5 times the floor are missed.** So is that of 1,200 messages a second at a node, which handled 2,090 on 30 machines. There the largest stage is the wait for causes.
 
-The figures for sensors in lock step are of builds from before 57e0f0eb. They ran `scenarios/many-machines.toml`, through [`benchmarks/many_machines.py`](../docs/internals/benchmarks.md#on-several-machines): 40 M records/s, 1.5 GB/s and 100 pictures/s, with rewriting. There were 300 nodes with synced
+The figures for sensors in lock step are of builds from before 57e0f0eb. They ran `scenarios/many-machines.toml`, through [`benchmarks/many_machines.py`](../docs/benchmarks.md#on-several-machines): 40 M records/s, 1.5 GB/s and 100 pictures/s, with rewriting. There were 300 nodes with synced
 disks, 50 gateways with standbys, 10 collectors and a reader, each on a virtual machine of two to six cores, with tunnelled links and round trips of 1 to 2 ms at best.
 **Their hosts were overcommitted:** about half of the machines were each losing over an eighth of a core, and some gateways up to two whole ones. Speeds vary between runs, and processors by up to a factor of two.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Three copies of ten days of Tidewater took 1.7 PB of node disks. Replacing a node copied all of its history, and a backup ran slower than Tidewater is written.
-[The manual](../docs/operating/tier.md) says what was built. This says why.
+[The manual](../docs/tier.md) says what was built. This says why.
 
 ## One object for each file, found by name
 
@@ -60,4 +60,4 @@ A group learns its life from the directory's polls, which a group under restore 
 
 ## Figures
 
-[Sizing](../docs/operating/sizing.md#with-a-tier) has them. Twenty groups into MinIO and a hundred into a folder were not run.
+[Sizing](../docs/sizing.md#with-a-tier) has them. Twenty groups into MinIO and a hundred into a folder were not run.

@@ -1,6 +1,6 @@
 # Rollups
 
-A year of Tidewater is tens of petabytes, and most questions about it are trends. [The manual](../docs/operating/rollups.md) says what was built. Only the options in bold were built, so the others have no measurements.
+A year of Tidewater is tens of petabytes, and most questions about it are trends. [The manual](../docs/rollups.md) says what was built. Only the options in bold were built, so the others have no measurements.
 
 | Where they live | Against it |
 |---|---|

@@ -26,7 +26,7 @@ This is `fleet` with `--seconds 45 --seed 2`, or 17.6 M records. The times are i
 
 | Question | Taken | Not taken, and why |
 |---|---|---|
-| How do eight round trips become one? | The reader [rehearses the call](../docs/internals/read-path.md#one-round-trip-for-a-short-read), and sends every question at once. No message changed, so it works with old nodes. | One message that has every notice. Nodes and readers would each need a second way to work out the same notices. |
+| How do eight round trips become one? | The reader [rehearses the call](../docs/read-path.md#one-round-trip-for-a-short-read), and sends every question at once. No message changed, so it works with old nodes. | One message that has every notice. Nodes and readers would each need a second way to work out the same notices. |
 | What does a load into memory cost? | Mostly the writing of fresh pages. So a range gives no memory to `sensor`, `time` and `flags` while they are constant or equal `stamp`, and a sorted window is gathered straight into the whole table. | |
 | A search for events took a picture at its end, to learn of moved sensors. | It does so only if a sensor has moved. | |
 | The sort of a scan by time is 19% of it, and the gather 16%. | Nothing. | An unrolled sort gained nothing in a trial. Both wait for memory. |

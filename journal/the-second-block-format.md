@@ -99,7 +99,7 @@ One page for a sensor's channel in the whole block, which the two middle rows ar
 Today's order makes nothing worse, and one channel still costs a node under 3 ns a record to read. So it was kept. **The last row becomes the better one once old blocks are merged into files by sensor,** and should be weighed again then.
 
 A run has a head, with its keys, a list of its pages' sizes and checksums, and a checksum of its own. The pages follow. A run says which format it has, so strips and scans can mix the two.
-Small runs have no pages, so the real recordings grew by at most 2%, and most by 0 to 1.3%. That commit's `docs/internals/stored-formats.md` has the bytes.
+Small runs have no pages, so the real recordings grew by at most 2%, and most by 0 to 1.3%. That commit's `docs/stored-formats.md` has the bytes.
 
 | ns a record, noisy; smooth | All channels | One channel |
 |---|---|---|
@@ -121,4 +121,4 @@ and the system tests `old_data`, `repair`, `backup`, `holds`, `restore_into_old_
 3. A merge wrote the first format. [It now writes the second](a-year-of-files.md).
 4. **Refusal by 0.8.0 was only read from its code.** It calls a table of contents of version 2 invalid, which is not damage, so it deletes nothing. Test that with the real program, on a folder, a backup and a tier. A restore into nodes of 0.8.0 should be refused before it starts.
 5. **Add a cluster to the old data.** Golden bytes now cover whole files.
-6. `docs/internals/storage.md` and `docs/operating/sizing.md` still describe slices of 64 records. Delete the two sketches, or make the replay a command of `storage-bench`.
+6. `docs/storage.md` and `docs/sizing.md` still describe slices of 64 records. Delete the two sketches, or make the replay a command of `storage-bench`.

@@ -2,7 +2,7 @@
 
 **The problem.** One replica was cut off for 2 s, the other two died, and the operator ran `recover --trust-disks`. 8,360 saved records were lost and 105 pictures changed. Nothing was marked, and `verify` passed.
 
-**The rule** is I8 of [the protocol](../docs/internals/protocol.md#lives-and-branches): the forced term's own config lists a span as given up, and the group refuses it for ever.
+**The rule** is I8 of [the protocol](../docs/protocol.md#lives-and-branches): the forced term's own config lists a span as given up, and the group refuses it for ever.
 
 | Question | Options | Chosen, and why |
 |---|---|---|

@@ -1,4 +1,4 @@
-/* One replica group: data, views, terms and restarts. docs/internals/protocol.md defines the rule labels.
+/* One replica group: data, views, terms and restarts. docs/protocol.md defines the rule labels.
  *
  * Three replicas. Stream 0 is open from the start; stream 1 may be opened by a term.
  * Batch n of a stream has seal floor + n, and one record with that stamp.

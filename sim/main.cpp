@@ -1,4 +1,4 @@
-// The deterministic simulation. docs/internals/testing.md explains it.
+// The deterministic simulation. docs/testing.md explains it.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <thread>

@@ -1,4 +1,4 @@
-// Registers the table functions with DuckDB, and answers its calls. docs/using/sql.md describes
+// Registers the table functions with DuckDB, and answers its calls. docs/sql.md describes
 // them.
 #include <boost/algorithm/string/case_conv.hpp>
 #include <set>

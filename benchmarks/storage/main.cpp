@@ -1,4 +1,4 @@
-// Times one replica's storage alone, checking every answer. docs/internals/benchmarks.md says how
+// Times one replica's storage alone, checking every answer. docs/benchmarks.md says how
 // to run it.
 #include <fmt/core.h>
 #include <malloc.h>

@@ -88,7 +88,7 @@ struct Timing {
   // Its group can then be sealed as soon as all have reported, and not `lateness` later; that gain
   // was not measured alone. Off, since a record whose time falls may then be `late`. Turn it on for
   // a device with one clock and an ordered path. No journal entry is about it alone; see
-  // docs/using/time.md and journal/a-thousand-connections.md.
+  // docs/time.md and journal/a-thousand-connections.md.
   bool rising = false;                 // Its times and sequence numbers only ever rise.
   std::optional<Duration> path_delay;  // From the sensor to its gateway, if known.
   bool operator==(const Timing&) const = default;
@@ -117,7 +117,7 @@ struct RecordingFacts {
   bool operator==(const RecordingFacts&) const = default;
 };
 
-// The class of every sensor that is not given another. docs/using/classes.md explains classes.
+// The class of every sensor that is not given another. docs/classes.md explains classes.
 inline constexpr std::string_view default_class = "default";
 
 // What a writer says of a sensor in order to register it.

@@ -1,4 +1,4 @@
-// A feed of every record, once. docs/using/consumers.md is the guide.
+// A feed of every record, once. docs/consumers.md is the guide.
 //
 //   auto feed = ChangeFeed::open(*reader, {.cursor = stored, .follow = true}).value();
 //   while (auto batch = feed->next().value()) store(batch->records, batch->cursor);

@@ -1,5 +1,5 @@
 // A report of data quality: how many records each sensor should have sent, and what became of them.
-// docs/using/quality.md defines each figure.
+// docs/quality.md defines each figure.
 #pragma once
 
 #include "freezeframe/reader.h"

@@ -1,4 +1,4 @@
-// Writes records to a dataset. docs/using/writing.md is the guide.
+// Writes records to a dataset. docs/writing.md is the guide.
 //
 //   auto gateway = Gateway::open("cluster.toml", {.on_verdicts = tally}).value();
 //   const SensorId relay = gateway->declare({spec}).value().front();

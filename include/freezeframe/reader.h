@@ -67,12 +67,12 @@ struct ReadOptions {
   bool counts = false;
 
   // Channels to add, each as "NAME = EXPRESSION", such as "I0 = abs(zero(Ia, Ib, Ic))". A sensor
-  // gets those that it has the channels for. docs/using/derived.md has the language.
+  // gets those that it has the channels for. docs/derived.md has the language.
   std::vector<std::string> derive;
 
   // Only the sensors that are in these classes at the read's instant, or at its span's end. With
   // none, all of them. Another class is waited for only if it may have records that the read needs;
-  // see docs/using/classes.md.
+  // see docs/classes.md.
   std::vector<std::string> classes;
 
   // The first that matches renames a channel, for `channels`, expressions and the answer alike.

@@ -8,6 +8,6 @@
 
 **Test.** `CollectorSecurityTest` in `tests/unit/runtime/security_test.cpp`, and `tests/system/test_roles.py`.
 
-**Cost.** None. Readers still trust a collector's answers, as docs/operating/security.md now says.
+**Cost.** None. Readers still trust a collector's answers, as docs/security.md now says.
 
 **What would not do.** Refusing the greeting alone mends the case that was seen, and leaves the dialled side unchecked.

@@ -4,4 +4,4 @@
 
 **Cause.** Run again, the peak (3.2 GB) comes with 200 requests at once, each for a picture of 8 MB. `serve` admits 1 GiB of pictures and answers the rest with 429. Each is held in turn as the groups' parts, a table and text.
 
-**No fix.** It is bounded, and the memory is given back. `docs/using/http.md` now says what the limit comes to.
+**No fix.** It is bounded, and the memory is given back. `docs/http.md` now says what the limit comes to.

@@ -43,4 +43,4 @@ So it costs less than we had guessed. It was not kept, because it is not yet sou
 | Then close those streams in the term that names it | It is sound. But every restart of a node ends every writer's stream in its groups. Unacked records are judged again and effects lose their causes' streams, so a storage fault could reject on-time records (P10). |
 | Store a batch only once all three have chosen it, or a term has dropped the third | One paused replica would stall ingest until a term, where a view now takes a round trip. |
 
-A writer's credential can already write false values and hold back the frontier. We kept the 10 ms, and say in `docs/operating/security.md` what a writer is trusted with.
+A writer's credential can already write false values and hold back the frontier. We kept the 10 ms, and say in `docs/security.md` what a writer is trusted with.

@@ -4,7 +4,7 @@
 until after, so no gateway ever had them. It now gives them (`Feed.OneThatStartsDuringAHoldGivesAllThatWasHeld`). No check changed.
 
 **An effect rejected though its cause was saved.** A gateway came back after its grace, and saved its last `lateness` of
-records. Effects of those had been rejected meanwhile, as [the rules](../../docs/using/write-rules.md#causes) say. We looked for a mend in the product:
+records. Effects of those had been rejected meanwhile, as [the rules](../../docs/write-rules.md#causes) say. We looked for a mend in the product:
 
 | Option | |
 |---|---|

@@ -1,4 +1,4 @@
-# Example alerts, for a scrape job named "freezeframe". docs/operating/monitoring.md says what to do about each.
+# Example alerts, for a scrape job named "freezeframe". docs/monitoring.md says what to do about each.
 groups:
   - name: freezeframe
     rules:

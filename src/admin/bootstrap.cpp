@@ -31,7 +31,7 @@ Error directory_lost(const ClusterFile& cluster) {
       ErrorCode::lost,
       fmt::format(
           "the cluster of {} has been used, but no node has its directory. Restore the "
-          "nodes' data folders (see 'A lost group' in docs/operating/recovery.md); or, to start "
+          "nodes' data folders (see 'A lost group' in docs/recovery.md); or, to start "
           "again with nothing, remove them all and {}",
           cluster.path.string(), birth_record_of(cluster).string())};
 }

@@ -79,7 +79,7 @@ std::optional<Holdup> held_by_clocks(const Group& group, const GroupStatus& stat
           ? fmt::format(
                 "its nodes' clocks are behind its frontier, {}: {}. Set them right. If they "
                 "are, it was started with a wrong date; see 'Wrong clocks' in "
-                "docs/operating/recovery.md",
+                "docs/recovery.md",
                 format_instant(frontier_of(status)), what_they_say(status))
           : why_in_doubt(status);
   return Holdup{

@@ -196,7 +196,7 @@ Holdup without_majority(const Survey& survey, const Group& group, const GroupSta
           .why = fmt::format("{} has lost the disks of {}. Restore their data folders{}", name,
                              describe_nodes(spoiled),
                              can_trust ? ", or run `freezeframe recover --trust-disks`"
-                                       : ", or see 'A lost group' in docs/operating/recovery.md")};
+                                       : ", or see 'A lost group' in docs/recovery.md")};
 }
 
 const Stream* split_stream_in(const GroupStatus& status) {

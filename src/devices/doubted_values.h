@@ -1,6 +1,6 @@
 // The spans in which a device's frames may have been read by the wrong scale, or have wrong times.
 // They are kept on disk until the catalogue has them, from where readers are told.
-// docs/internals/stored-formats.md has the format.
+// docs/stored-formats.md has the format.
 #pragma once
 
 #include <filesystem>

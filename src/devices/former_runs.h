@@ -1,6 +1,6 @@
 // What a gateway's file was run as before. Its slot, spool and dataset say where records wait and
 // whose a sensor is, so a change to them must not make it a stranger to its former self.
-// docs/internals/stored-formats.md has the format of the notes.
+// docs/stored-formats.md has the format of the notes.
 #pragma once
 
 #include <set>

@@ -1,5 +1,5 @@
 // Keeps on disk the frames that wait for a configuration, and each device's last configuration. The
-// next run holds those frames again. docs/internals/stored-formats.md has the format.
+// next run holds those frames again. docs/stored-formats.md has the format.
 #pragma once
 
 #include <deque>

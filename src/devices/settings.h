@@ -1,4 +1,4 @@
-// The configuration of the `gateway` command. docs/using/devices.md describes each key.
+// The configuration of the `gateway` command. docs/devices.md describes each key.
 #pragma once
 
 #include <filesystem>

@@ -1,7 +1,7 @@
 // Keeps on disk the records that wait on a route, as they do while the cluster cannot register
 // their sensor, and the frames that wait for a configuration or a rate. The next run takes them up,
 // and reports the span that a kill may have lost.
-// docs/internals/stored-formats.md has the format.
+// docs/stored-formats.md has the format.
 #pragma once
 
 #include <atomic>

@@ -1,5 +1,5 @@
 // The format of a snapshot of the catalogue, for its writer and its loader. See
-// docs/internals/stored-formats.md.
+// docs/stored-formats.md.
 //
 // A field that is added to a Catalog, a Dataset or a Sensor must be added here too.
 #pragma once

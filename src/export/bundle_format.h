@@ -1,4 +1,4 @@
-// The files of an evidence bundle. docs/using/exporting.md describes them.
+// The files of an evidence bundle. docs/exporting.md describes them.
 #pragma once
 
 #include "export/comtrade_files.h"

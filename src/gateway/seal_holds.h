@@ -1,5 +1,5 @@
 // Whatever keeps a stream's seal back takes a hold, and the seal is the least of them. A hold
-// stands for a whole queue or parcel, never for one record. docs/using/time.md lists the reasons.
+// stands for a whole queue or parcel, never for one record. docs/time.md lists the reasons.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// A snapshot's digest: the sum of a 128-bit hash of each record. docs/internals/stored-formats.md
+// A snapshot's digest: the sum of a 128-bit hash of each record. docs/stored-formats.md
 // defines it.
 #pragma once
 

@@ -8,7 +8,7 @@
 
 namespace freezeframe {
 
-// docs/internals/stored-formats.md has both. Each is also the version in such a block's table of
+// docs/stored-formats.md has both. Each is also the version in such a block's table of
 // contents.
 enum class BlockFormat : std::uint8_t { first = 1, second };
 

@@ -1,4 +1,4 @@
-// Loads recordings into an archive. docs/using/importing.md is the guide.
+// Loads recordings into an archive. docs/importing.md is the guide.
 #pragma once
 
 #include <functional>

@@ -6,7 +6,7 @@
 
 namespace freezeframe::storage {
 
-// Of every file that a replica writes. docs/internals/stored-formats.md has the formats.
+// Of every file that a replica writes. docs/stored-formats.md has the formats.
 constexpr std::uint16_t storage_version = 1;
 
 // Fails as `damaged` if the file ends too soon.

@@ -1,5 +1,5 @@
 // One replica's stored history: the Store that the protocol writes, and the queries that read it.
-// docs/internals/storage.md explains the files.
+// docs/storage.md explains the files.
 #pragma once
 
 #include "history/shape.h"

@@ -1,4 +1,4 @@
-// Works out gaps from each group's stretches. docs/using/read-rules.md defines a gap.
+// Works out gaps from each group's stretches. docs/read-rules.md defines a gap.
 #pragma once
 
 #include <set>

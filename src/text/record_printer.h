@@ -1,4 +1,4 @@
-// Prints pictures, ranges and the late log, as a table, CSV or JSON. docs/using/reading.md has
+// Prints pictures, ranges and the late log, as a table, CSV or JSON. docs/reading.md has
 // examples.
 #pragma once
 

@@ -1,5 +1,5 @@
 // A replica's tier, on the machine's thread: it takes captures, starts rounds, and keeps what they
-// report. docs/operating/tier.md explains the whole.
+// report. docs/tier.md explains the whole.
 #pragma once
 
 #include "history/replica_store.h"

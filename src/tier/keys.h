@@ -1,4 +1,4 @@
-// The names of a tier's objects. docs/internals/stored-formats.md has the layout.
+// The names of a tier's objects. docs/stored-formats.md has the layout.
 #pragma once
 
 #include "history/blocks/tree_file.h"

@@ -1,5 +1,5 @@
 // What a group's replicas tell each other through the tier, and what the directory tells them.
-// These are stored as they are. docs/operating/tier.md has the rules, O1 to O9.
+// These are stored as they are. docs/tier.md has the rules, O1 to O9.
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// The page that a Prometheus reads from. docs/using/dashboards.md describes it.
+// The page that a Prometheus reads from. docs/dashboards.md describes it.
 #include "text/time_text.h"
 #include "web/prometheus/samples.h"
 #include "web/routes.h"

@@ -1,4 +1,4 @@
-// The pages of `freezeframe serve`. docs/using/http.md describes them.
+// The pages of `freezeframe serve`. docs/http.md describes them.
 #pragma once
 
 #include "web/call.h"

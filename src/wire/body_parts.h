@@ -1,4 +1,4 @@
-// The two parts of a batch's body: its saved records, and the rest. docs/internals/formats.md has
+// The two parts of a batch's body: its saved records, and the rest. docs/formats.md has
 // the bytes.
 #pragma once
 

@@ -1,5 +1,5 @@
 // What a group agrees on (its config), and what each replica says of itself (its row).
-// docs/internals/protocol.md defines the rules that the comments cite, such as D4.
+// docs/protocol.md defines the rules that the comments cite, such as D4.
 #pragma once
 
 #include <boost/container/small_vector.hpp>

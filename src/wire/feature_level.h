@@ -1,5 +1,5 @@
 // What a replica understands, as one number. A group uses a newer message, rule or format only once
-// its config has the level that brought it (U1 of docs/internals/protocol.md).
+// its config has the level that brought it (U1 of docs/protocol.md).
 #pragma once
 
 #include <cstdint>

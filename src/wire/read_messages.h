@@ -1,4 +1,4 @@
-// Between a reader, a collector and a replica. docs/internals/read-path.md tells how they are used.
+// Between a reader, a collector and a replica. docs/read-path.md tells how they are used.
 #pragma once
 
 #include <variant>

@@ -1,5 +1,5 @@
 // A sheet: a batch's streaks of one layout, in order of sensor, read where they lie.
-// docs/internals/formats.md has the bytes.
+// docs/formats.md has the bytes.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// What a group is told of its tier, and what each replica says of it. docs/operating/tier.md has
+// What a group is told of its tier, and what each replica says of it. docs/tier.md has
 // the words.
 #pragma once
 

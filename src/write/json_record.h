@@ -1,4 +1,4 @@
-// Records as JSON lines, the input of `write`. docs/using/writing.md has the fields.
+// Records as JSON lines, the input of `write`. docs/writing.md has the fields.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// InfluxDB's line protocol, and the sensors that its fields become. docs/using/scada.md has the
+// InfluxDB's line protocol, and the sensors that its fields become. docs/scada.md has the
 // rules.
 #pragma once
 

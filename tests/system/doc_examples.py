@@ -1,6 +1,6 @@
 """Finds the examples in a page of the documentation and, as a program, runs them in order.
 
-docs/internals/testing.md says how an example is marked.
+docs/testing.md says how an example is marked.
 """
 
 import os

@@ -14,7 +14,7 @@ import pytest
 from harness import PATIENCE_S, PROGRAM, ROOT, Program
 from python_package import FOLDER
 
-PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").rglob("*.md"))]
+PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
 
 # The page gets ports of its own, and all that it starts ends with it.
 ISOLATED = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"]), "--net", "--pid",

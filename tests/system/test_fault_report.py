@@ -1,4 +1,4 @@
-"""The commands of docs/starting/fault-report.md run, and give what the page says."""
+"""The commands of docs/fault-report.md run on a real cluster, and give what the page says."""
 
 import csv
 import json
@@ -11,7 +11,7 @@ from test_docs import run_page
 
 
 def test_the_late_records_name_the_right_substation(tmp_path: Path) -> None:
-    done = run_page(ROOT / "docs/starting/fault-report.md", tmp_path)
+    done = run_page(ROOT / "docs" / "fault-report.md", tmp_path)
     assert done.returncode == 0, done.stdout[-4000:]
     steps = re.split(r"(?m)^fault-report\.md:\d+: \$ ", done.stdout)
 

@@ -61,7 +61,7 @@ def test_the_program_and_the_cmake_package_run_the_main_job(
 
 def test_the_manual_is_whole(root: Path) -> None:
     folder = root / "usr/share/doc/freezeframe"
-    for page in ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/**/*.md"):
+    for page in ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/*.md"):
         assert (folder / page.relative_to(ROOT)).read_text() == page.read_text()
     for unit in root.glob("usr/lib/systemd/system/*.service"):
         [named] = re.findall(r"Documentation=file:/(.*)", unit.read_text())

@@ -1,4 +1,4 @@
-"""Hand-made messages, in the format of docs/internals/formats.md, for a test's own cluster."""
+"""Hand-made messages, in the format of docs/formats.md, for a test's own cluster."""
 
 import contextlib
 import ctypes

@@ -1,4 +1,4 @@
-// Backups of a whole cluster, and restoring one into a new cluster. docs/operating/backup.md tells
+// Backups of a whole cluster, and restoring one into a new cluster. docs/backup.md tells
 // how.
 #pragma once
 

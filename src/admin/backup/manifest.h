@@ -1,4 +1,4 @@
-// What a backup holds. docs/internals/stored-formats.md has the format.
+// What a backup holds. docs/stored-formats.md has the format.
 #pragma once
 
 #include "history/base.h"

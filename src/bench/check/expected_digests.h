@@ -1,4 +1,4 @@
-// The checker's own reckoning of digests. docs/internals/stored-formats.md defines them.
+// The checker's own reckoning of digests. docs/stored-formats.md defines them.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// A scenario: a cluster, its sensors, its readers and its faults. docs/internals/scenarios.md has
+// A scenario: a cluster, its sensors, its readers and its faults. docs/scenarios.md has
 // the keys.
 #pragma once
 

@@ -1,4 +1,4 @@
-// What a run found. docs/internals/benchmarks.md defines each figure.
+// What a run found. docs/benchmarks.md defines each figure.
 #pragma once
 
 #include <set>

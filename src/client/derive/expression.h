@@ -1,4 +1,4 @@
-// The language of derived channels and conditions, as text and as a tree. docs/using/derived.md has
+// The language of derived channels and conditions, as text and as a tree. docs/derived.md has
 // it.
 #pragma once
 

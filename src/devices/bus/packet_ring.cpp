@@ -38,7 +38,7 @@ Result<Descriptor> open_packet_socket() {
   if (errno != EPERM && errno != EAFNOSUPPORT) return fail_errno("open", "a packet socket");
   return fail(ErrorCode::denied,
               "Ethernet frames need the capability CAP_NET_RAW: run it as root, or give it that as "
-              "docs/using/substations.md shows");
+              "docs/substations.md shows");
 }
 
 Result<int> find_interface(const std::string& name) {

@@ -1,4 +1,4 @@
-// Pictures as the frames of a concentrator. docs/using/publishing.md has the rules.
+// Pictures as the frames of a concentrator. docs/publishing.md has the rules.
 #pragma once
 
 #include "devices/publish/idcodes.h"

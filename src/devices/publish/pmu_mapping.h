@@ -1,4 +1,4 @@
-// How one sensor's records fill a PMU's part of a data frame. docs/using/publishing.md has the
+// How one sensor's records fill a PMU's part of a data frame. docs/publishing.md has the
 // rules.
 #pragma once
 

@@ -1,4 +1,4 @@
-// Turns one sensor's times into base times. docs/using/time.md has the rules.
+// Turns one sensor's times into base times. docs/time.md has the rules.
 #pragma once
 
 #include <algorithm>

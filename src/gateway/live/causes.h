@@ -1,5 +1,5 @@
 // Finds out what has become of the causes of waiting records, by evidence. Only a wait that
-// nothing explains is ended by time. docs/using/write-rules.md has the rules.
+// nothing explains is ended by time. docs/write-rules.md has the rules.
 //
 // The cause's replicas report it as they sync it, and two reports settle it. Its writer is asked
 // too, through a replica. That sends the cause's batch at once; or tells of an older or a rejected

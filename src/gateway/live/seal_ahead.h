@@ -1,6 +1,6 @@
 // Lets one of a group's many gateways seal up to its sensors' next report, and say nothing until
 // then. It then costs one batch for each report, however many pictures are read.
-// docs/using/time.md has the rules.
+// docs/time.md has the rules.
 #pragma once
 
 #include "gateway/group_state.h"

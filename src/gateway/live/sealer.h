@@ -1,4 +1,4 @@
-// Works out how far a stream may be sealed, and cuts its batches. docs/using/time.md has the rules.
+// Works out how far a stream may be sealed, and cuts its batches. docs/time.md has the rules.
 #pragma once
 
 #include <set>

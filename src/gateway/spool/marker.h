@@ -1,5 +1,5 @@
 // The word that a run leaves for the next: up to when all that it had heard was safe, and in which
-// files. docs/internals/stored-formats.md has the bytes.
+// files. docs/stored-formats.md has the bytes.
 #pragma once
 
 #include <functional>

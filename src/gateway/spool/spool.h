@@ -1,5 +1,5 @@
 // A bounded log on the gateway's own disk, for records that have waited long for their verdicts.
-// docs/internals/stored-formats.md has the bytes.
+// docs/stored-formats.md has the bytes.
 //
 // Nothing is taken out of it. A file is removed once every record that had arrived by its last
 // write has a verdict, so a restart may offer some records again. Its marker states up to when all

@@ -1,4 +1,4 @@
-// What the packing and the unpacking of a column agree on. docs/internals/stored-formats.md has the
+// What the packing and the unpacking of a column agree on. docs/stored-formats.md has the
 // bytes.
 #pragma once
 

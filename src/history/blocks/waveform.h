@@ -1,5 +1,5 @@
 // The way to store a long column of a device's counts, as FLAC stores sound: each is predicted from
-// the four before it, and what is left is written in a Rice code. docs/internals/stored-formats.md
+// the four before it, and what is left is written in a Rice code. docs/stored-formats.md
 // has the bytes.
 #pragma once
 

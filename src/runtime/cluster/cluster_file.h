@@ -1,4 +1,4 @@
-// The cluster file: which nodes there are, and how to reach them. docs/operating/deploy.md has its
+// The cluster file: which nodes there are, and how to reach them. docs/deploy.md has its
 // format.
 #pragma once
 

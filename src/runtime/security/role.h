@@ -1,4 +1,4 @@
-// What the holder of a certificate may do. docs/operating/security.md has the table.
+// What the holder of a certificate may do. docs/security.md has the table.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-"""Decodes pictures that `watch --format raw` prints, as docs/internals/formats.md gives them."""
+"""Decodes pictures that `watch --format raw` prints, as docs/formats.md gives them."""
 
 import functools
 import struct

@@ -254,7 +254,7 @@ class Trial:
         rest(self.record, CALM_S if self.record.timed else 0)
 
     def _upgrade(self, program: Path, clients: Clients) -> None:
-        """As docs/operating/deploy.md says, with faults between steps. Most old clients stay."""
+        """As docs/deploy.md says, with faults between steps. Most old clients stay."""
         site, fleet = self.site, clients[1]
         for rack in range(3):
             with self._step(f"rack {rack} is upgraded"):

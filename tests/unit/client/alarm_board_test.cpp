@@ -142,7 +142,7 @@ TEST(AlarmRuleTest, ItIsStoredAsNoConditionCouldBe) {
   EXPECT_FALSE(AlarmRule::in(R"({"where": 1} > 5)"));
 }
 
-// Catalogues keep this text. docs/internals/stored-formats.md describes it.
+// Catalogues keep this text. docs/stored-formats.md describes it.
 TEST(AlarmRuleTest, ItsStoredTextNeverChanges) {
   const std::string stored = R"json({"where":"of(\"a\", v) > 5","for_ns":2000000000,)json"
                              R"("clear":"v < 3","notify":["http://a:1"],"holds":false})";

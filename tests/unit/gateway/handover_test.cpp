@@ -179,7 +179,7 @@ TEST_F(Handover, ARecordThatOnlyTheStandbyGotBeforeTheTakeoverHasAVerdict) {
   EXPECT_EQ(standby.answer(overtaken).verdict, Verdict::late);
 }
 
-// As far apart as docs/using/writing.md allows. The writer dies just before its copy would have
+// As far apart as docs/writing.md allows. The writer dies just before its copy would have
 // come.
 TEST_F(Handover, ARecordThatWouldHaveReachedTheWriterFiveMillisecondsLaterHasAVerdict) {
   Station* writer = &start(paired);

@@ -199,7 +199,7 @@ TEST(Run, SurvivesAnyBytes) {
   EXPECT_GT(refused, 0);
 }
 
-// The figures come from the definition in docs/internals/stored-formats.md, worked out in Python.
+// The figures come from the definition in docs/stored-formats.md, worked out in Python.
 TEST(Digest, IsAsDocumented) {
   const Layout layout{field_of(ChannelType::uint16)};
   const Bytes values{8, 9};
