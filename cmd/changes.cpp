@@ -42,7 +42,6 @@ Result<> run(Reading& reading, const Arguments& arguments) {
 
 Action define(CLI::App& app) {
   const auto reading = Reading::define(app, Reading::Scope::final_records);
-  app.remove_option(app.get_option("--follow-devices"));
   const auto arguments = std::make_shared<Arguments>();
   arguments->from = reading->add_instant(app, "--from", "Start after this instant");
   arguments->cursor =

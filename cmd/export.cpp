@@ -126,7 +126,7 @@ Action define(CLI::App& app) {
   const auto reading = Reading::define(app);
   reading->hold_every_sensor();
   const auto arguments = std::make_shared<Arguments>();
-  for (const char* flag : {"--json", "--format", "--counts", "--follow-devices"})
+  for (const char* flag : {"--json", "--format", "--counts"})
     app.remove_option(app.get_option(flag));
   reading->add_span(app, "The start, which is left out unless an archive's sensor begins there");
   app.add_option("--out", arguments->folder, "The folder for a .cfg and a .dat of each sensor")

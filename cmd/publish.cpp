@@ -83,7 +83,6 @@ struct Publish {
     if (publication.from && publication.to && publication.to <= publication.from)
       return fail(ErrorCode::usage, "--to must be after --from");
     publication.options = reading->options();
-    publication.options.own_names = true;
     TRY(take_units(*reading->reader().dataset()));
     TRY(take_idcodes(*reading->reader().dataset()));
     start_logging();
@@ -115,8 +114,9 @@ Action define(CLI::App& app) {
   app.remove_option(app.get_option("--wait"));
   // A frame is laid out by the catalogue's channels, in their units. These would change the records
   // beneath it.
-  for (const char* option : {"--counts", "--derive", "--alias", "--own-names", "--follow-devices"})
-    app.remove_option(app.get_option(option));
+  app.remove_option(app.get_option("--counts"));
+  app.remove_option(app.get_option("--derive"));
+  app.remove_option(app.get_option("--alias"));
   app.get_option("--json")->description("Print the report as JSON");
   devices::Publication& publication = publish->publication;
   app.add_option("--c37118", publish->address, "Where to serve, over TCP")

@@ -14,7 +14,6 @@
 #include "frontend/read_classes.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
-#include "frontend/successor_notice.h"
 #include "operator.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -65,10 +64,6 @@ std::shared_ptr<Reading> Reading::define(CLI::App& app, Scope scope) {
                    "Give this name to each sensor's channel that matches; may be repeated")
         ->type_name("NAME=GLOB")
         ->allow_extra_args(false);
-    app.add_flag("--own-names", reading->arguments_.own_names,
-                 "Leave out the aliases that `channels` has stored");
-    app.add_flag("--follow-devices", reading->arguments_.follow_devices,
-                 "Join NAME~2 and its successors to NAME");
     app.add_flag("--counts", reading->arguments_.counts,
                  "Give scaled channels as the device's counts, not in their units");
     app.add_flag("--current-names", reading->arguments_.current_names,
@@ -198,19 +193,12 @@ void Reading::print_later_names(Instant at) const {
   }
 }
 
-void Reading::print_left_out(std::span<const Instant> instants) const {
+void Reading::print_late_notice(std::span<const Instant> instants,
+                                std::span<const std::string> conditions) {
   print_later_names(instants.back());
   const std::string lost = describe_left_out(
       spans_left_out(*reader_->dataset(), instants.front(), instants.back(), options_));
   if (!lost.empty()) fmt::print(stderr, "{}\n", lost);
-  const std::string succeeded =
-      successor_notice(find_succeeded(*reader_, instants.back(), options_), Caller::command);
-  if (!succeeded.empty()) fmt::print(stderr, "{}\n", succeeded);
-}
-
-void Reading::print_late_notice(std::span<const Instant> instants,
-                                std::span<const std::string> conditions) {
-  print_left_out(instants);
   const ReadOptions sources = sources_of(*reader_, instants.back(), options_, conditions);
   const std::string doubt = find_doubt_notice(*reader_, instants, sources).text();
   if (!doubt.empty()) fmt::print(stderr, "{}\n", doubt);

@@ -48,9 +48,6 @@ class Reading {
   void print_late_notice(std::span<const Instant> instants,
                          std::span<const std::string> conditions = {});
 
-  // Likewise, only the lost spans and the sensors that it leaves out.
-  void print_left_out(std::span<const Instant> instants) const;
-
   // Likewise, that a first record is stamped at a span's start, and so is left out.
   void print_start_notice(Instant from);
 

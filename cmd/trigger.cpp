@@ -181,7 +181,6 @@ Result<> try_out(const Trigger& trigger, Reader& reader, Instant at, Duration wa
   if (!reads::is_gone(read)) TRY(read);
   ReadOptions its{.filter = trigger.filter, .wait = wait, .classes = trigger.classes};
   its.derive = trigger.derive;
-  its.own_names = true;
   // Its sensors may still be to come.
   if (const Result<CatalogView> view = reader.catalog_at(at, its))
     TRY(reads::check_has_one_meaning(trigger.condition, *view));

@@ -106,6 +106,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Scans send stored runs](scans-send-stored-runs.md) | Can a scan keep up with a column store? | With DuckDB, yes, if readers decode. Reads of a few milliseconds still lose. |
 | [Short reads in one round trip](short-reads-in-one-round-trip.md) | How do reads compare with a modern ClickHouse? | Short ones win once their questions go together. Long scans are level at best. |
 | [Merging a scan's runs](merging-a-scans-runs.md) | Can a scan by time be as quick as ClickHouse's in no order? | No. A merge saves a third, and the kernel's copies and the gather remain. |
+| [Features that were set aside](features-set-aside.md) | What of the refused 0.11.0 is kept? | Its fixes and its speed, and none of its new commands. |
 | [A year of files](a-year-of-files.md) | What grows with the history? | No longer memory, the start, the work for a block or the tier's audit. The count of files does. |
 | [Repair by merging](repair-by-merging.md) | How does a replica get what it lacks? | Every copy is a merge, and nobody erases the last copy of a span. |
 | [History in object storage](history-in-object-storage.md) | When may a node delete a file that is in the tier? | When another host has read those very bytes back, and so has it. |
@@ -136,8 +137,6 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [Alarms](alarms.md) | Who tells the control room? | Each of the three watchers posts to Alertmanager, before it logs its progress. |
 | [Tables that scale](tables-that-scale.md) | Why did a small range take gigabytes in pandas? | Each channel's name was a column. Long tables and aliases are linear. |
 | [SQL in DuckDB](sql-in-duckdb.md) | How does SQL reach the store? | By an extension on DuckDB's stable interface. |
-| [A report of quality](a-report-of-quality.md) | How are a day's records counted without reading them? | By a summary that also counts, from two more fields of each index. |
-| [Signals that last](signals-that-last.md) | Where is an alias kept, and how does a read follow a device? | In tags; and by naming the device's sensors alike in the read's catalogue. |
 | [Dashboards through Prometheus](dashboards-through-prometheus.md) | How does Grafana reach the store? | By Prometheus's remote read, thinned only for a plain selector. |
 | [Credentials for some sensors](credentials-for-some-sensors.md) | Where is a guest kept to its sensors? | In `serve`. Nodes refuse its credential. |
 | [Pictures of slow sensors](pictures-of-slow-sensors.md) | What does a picture of a million sensors cost? | What has changed since the reader's last. |

@@ -1,5 +1,4 @@
-// Registers the table functions with DuckDB, and answers its calls. docs/sql.md describes
-// them.
+// Registers the table functions with DuckDB, and answers its calls. docs/sql.md describes them.
 #include <boost/algorithm/string/case_conv.hpp>
 #include <set>
 
@@ -145,9 +144,9 @@ bool add_function(duckdb_connection connection, const Function& function) {
 
 bool add_functions(duckdb_connection connection) {
   const auto of_a_read = [](std::vector<const char*> names) {
-    names.insert(names.end(), {"cluster", "dataset", "sensors", "tag", "class", "channels", "alias",
-                               "derive", "counts", "current_names", "follow_devices", "own_names",
-                               "with_late", "revision", "wait", "replica", "tz"});
+    names.insert(names.end(),
+                 {"cluster", "dataset", "sensors", "tag", "class", "channels", "alias", "derive",
+                  "counts", "current_names", "with_late", "revision", "wait", "replica", "tz"});
     return names;
   };
   const auto of_a_listing = [](std::vector<const char*> names) {
@@ -169,7 +168,7 @@ bool add_functions(duckdb_connection connection) {
       {"freezeframe_events", 2, read_events, of_an_answer({"where", "condition", "allow_lost"}),
        session},
       {"freezeframe_gaps", 2, read_gaps,
-       of_a_listing({"with_late", "revision", "warn", "allow_lost", "follow_devices"}), session},
+       of_a_listing({"with_late", "revision", "warn", "allow_lost"}), session},
       {"freezeframe_late", 2, read_late, of_a_listing({"long", "every_reason", "alias", "counts"}),
        session},
       {"freezeframe_notices", 2, read_notices, of_a_read({"allow_lost"}), session},

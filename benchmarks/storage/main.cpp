@@ -1,5 +1,4 @@
-// Times one replica's storage alone, checking every answer. docs/benchmarks.md says how
-// to run it.
+// Times one replica's storage alone, checking every answer. docs/benchmarks.md says how to run it.
 #include <fmt/core.h>
 #include <malloc.h>
 
@@ -8,7 +7,6 @@
 
 #include "history/blocks/planes.h"
 #include "history/blocks/run.h"
-#include "quality.h"
 #include "readings.h"
 #include "real_files.h"
 #include "rewriting.h"
@@ -348,8 +346,7 @@ int main(int argc, char** argv) {
   CLI::App app("Times one replica's storage");
   app.fallthrough()->require_subcommand(1);
   app.add_option("--dir", options.folder, "A new folder, deleted afterwards")->required();
-  app.add_flag("--keep", options.keep,
-               "With `past` or `quality`: keep the folder, and use what is there");
+  app.add_flag("--keep", options.keep, "With `past`: keep the folder, and use what is there");
   app.add_option("--only", options.only, "With `past` or `rewrite`: time what has this name");
   app.add_option("--sensors", options.sensors);
   app.add_option("--seconds", options.seconds, "Of history")->check(CLI::Range(4, 1 << 25));
@@ -368,9 +365,6 @@ int main(int argc, char** argv) {
   });
   app.add_subcommand("rollups", "One sensor's summary, once its records have expired")
       ->callback([&] { rollups(options); });
-  app.add_subcommand("quality", "The counts of a report of data quality")->callback([&] {
-    time_quality(options.folder, options.sensors, options.seconds, options.shape, options.keep);
-  });
   app.add_subcommand("live", "The cost of a batch and of a recent picture")
       ->callback([&] { live(options); })
       ->add_option("--replicas", options.replicas);

@@ -105,15 +105,6 @@ struct ReadOptions {
   // journal/lost-as-a-gap.md.
   bool allow_lost = false;
 
-  // A device that changes its channels goes on in a new sensor, such as `North~2`. This selects all
-  // the sensors of each device that the filter matches, and gives them the name of the first. Off,
-  // since the read then waits for every group. Turn it on for a span that crosses such a change. It
-  // has no gain in speed; see journal/signals-that-last.md.
-  bool follow_devices = false;
-
-  // Leaves out the aliases that are stored with channels. See `freezeframe/channel_notes.h`.
-  bool own_names = false;
-
   bool is_with_late() const { return with_late || revision; }
 };
 

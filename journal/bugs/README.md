@@ -706,8 +706,6 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A slow configuration vouched for later values](a-slow-configuration-vouched-for-later-values.md)
 - [A feed gave no notice of doubts](a-feed-gave-no-notice-of-doubts.md)
 - [Copies of the marker's rules had drifted](copies-of-the-markers-rules-had-drifted.md)
-- [An alias emptied a feed](an-alias-emptied-a-feed.md)
-- [The quality of a device that returned](quality-of-a-device-that-returned.md)
 - [A tier's outage outlasted itself on a restarted replica](a-tiers-outage-outlasted-a-restart.md)
 - [A backlog of rewriting asked a side stream for one block at a time](a-backlog-asked-for-one-block-at-a-time.md)
 - [Gaps were joined by chance](gaps-were-joined-by-chance.md)

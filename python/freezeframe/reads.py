@@ -36,12 +36,6 @@ _GAP_ROW = np.dtype(
     [("sensor", "i8"), ("from", "M8[ns]"), ("to", "M8[ns]"), ("late_records", "i8")]
 )
 
-_QUALITY_ROW = np.dtype(
-    [("from", "M8[ns]"), ("to", "M8[ns]"), ("good_percent", "f8"), ("sensors", "i8"),
-     ("expected", "i8"), ("received", "i8"), ("late", "i8"), ("missing", "i8"), ("bad", "i8"),
-     ("unlocked", "i8"), ("longest_gap", "f8")]
-)
-
 _SUMMARY_COLUMNS = {"sensor": "u4", "channel": "u4", "from": "M8[ns]", "to": "M8[ns]",
                     "count": "i8", "min": "f8", "mean": "f8", "max": "f8", "bad": "i8",
                     "integers": "i8"}
@@ -401,28 +395,6 @@ def read_gaps(
     return Table({
         "sensor": source.adopt(dataset).names_of(rows["sensor"]),
         **{name: rows[name] for name in columns},
-    })
-
-
-def read_quality(
-    source: Source, span: tuple[int, int], step: int | None, by: str, options: _native.ReadOptions
-) -> Table:
-    heading, names, flat, packed = source.reader.quality(*span, step, by, options)
-    if source.warns:
-        warn_of(_native.notices_beside_quality(source.reader, *span, options))
-    rows = as_array(packed, _QUALITY_ROW)
-
-    def figures(name: str) -> Column:
-        values = np.ascontiguousarray(rows[name])
-        return Sparse(values, values < 0) if (values < 0).any() else values
-
-    return Table({
-        heading: Labels(np.arange(len(rows)), np.array(names, object)),
-        **({"sensors": rows["sensors"]} if by else {}),
-        **{name: rows[name] for name in ("from", "to")},
-        **{name: figures(name) for name in ("good_percent", "expected", "received", "late",
-                                            "missing", "bad", "unlocked", "longest_gap")},
-        "flat": Labels(np.arange(len(rows)), np.array(flat, object)),
     })
 
 

@@ -83,18 +83,6 @@ class Sensor(str):
         return dict(self._catalog.units[self._catalog.schema_of[self._id]])
 
     @property
-    def aliases(self) -> dict[str, str]:
-        """The stored alias of each channel that has one."""
-        return self._of_channels("alias")
-
-    @property
-    def descriptions(self) -> dict[str, str]:
-        return self._of_channels("description")
-
-    def _of_channels(self, key: str) -> dict[str, str]:
-        return {each["name"]: each[key] for each in self.entry["channels"] if key in each}
-
-    @property
     def tags(self) -> dict[str, str]:
         return dict(self.entry["tags"])
 
@@ -112,10 +100,7 @@ class SensorList(list[Sensor]):
         return list, ([sensor.name for sensor in self],)
 
     def table(self) -> Table:
-        """A row for each channel: sensor, channel, type, unit, rate, and each "tags.KEY".
-
-        It has the columns alias and description too, if any channel has one.
-        """
+        """A row for each channel: sensor, channel, type, unit, rate, and each "tags.KEY"."""
         channels = [sensor.channels for sensor in self]
         owner = np.repeat(np.arange(len(self)), [len(each) for each in channels]).astype(np.intp)
 
@@ -126,15 +111,10 @@ class SensorList(list[Sensor]):
             texts = [channel[field] for each in channels for channel in each]
             return Labels(np.arange(len(owner)), np.array(texts, object))
 
-        notes = {key: np.array([channel.get(key) for sensor in self
-                                for channel in sensor.entry["channels"]], object)
-                 for key in ("alias", "description")}
         keys = sorted({key for sensor in self for key in sensor.tags})
         return Table({
             "sensor": of_sensors([sensor.name for sensor in self]),
             "channel": of_channels(0), "type": of_channels(1), "unit": of_channels(2),
-            **{key: Labels(np.arange(len(owner)), texts) for key, texts in notes.items()
-               if any(texts)},
             "rate": np.array([sensor.rate for sensor in self], float)[owner],
             **{f"tags.{key}": of_sensors([each.tags.get(key) for each in self]) for key in keys},
         })

@@ -19,8 +19,7 @@ from .matrix import Matrix
 from .notices import warn_of
 from .reads import (
     Events, Picture, Range, Source, Subscription, Summary, follow_events, read_audit, read_events,
-    read_firings, read_gaps, read_picture, read_quality, read_ranking, read_rejected,
-    read_summary,
+    read_firings, read_gaps, read_picture, read_ranking, read_rejected, read_summary,
 )
 from .sensors import Extent, SensorList
 from .sql import open_database
@@ -91,14 +90,6 @@ def _options(
     ).of_classes(_texts(classes))
 
 
-def _named(
-    source: Source, options: _native.ReadOptions, aliases: Derive, own_names: bool,
-    follow_devices: bool = False
-) -> _native.ReadOptions:
-    options = options.with_aliases(_aliases(aliases)).naming(follow_devices, own_names)
-    return source.with_read_classes(options)
-
-
 def _following_the_name(read: _Read) -> _Read:
     """A dataset may be dropped, and another given its name, while a store is connected to it."""
 
@@ -124,7 +115,6 @@ class Store:
     those that had been logged by then. `counts` gives scaled channels as they are stored.
     `derive` adds channels, as {"V": "rms(Va)"} or "V = rms(Va)". `aliases` renames those that
     match, as {"hz": "*_FREQ"}. `long` gives a row for each sensor, time and channel.
-    `own_names` leaves out the stored aliases. `follow_devices` joins NAME~2 to NAME.
     `classes` reads, and waits for, only a class of sensors, or a list of them.
     `allow_lost` reads the lost instants of a span as a gap, and warns of them.
     They raise Unstable, Expired, Lost or Unavailable, and never give part of an answer.
@@ -148,14 +138,13 @@ class Store:
         channels: Sensors = None, current_names: bool = False, counts: bool = False,
         derive: Derive = (), classes: Classes = (),
         with_late: bool | None = None, revision: Instant | None = None,
-        aliases: Derive = (), long: bool = False,
-        follow_devices: bool = False, own_names: bool = False
+        aliases: Derive = (), long: bool = False
     ) -> Picture:
         """What each sensor showed at an instant."""
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         at = self._nanos(instant, source, options)
         options = self._view(source, at, options, with_late, revision)
         return read_picture(source, at, options, long)
@@ -166,8 +155,7 @@ class Store:
         sensors: Sensors = None, tags: Tags = None, wait: Duration | None = None,
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (), classes: Classes = (),
-        aliases: Derive = (),
-        follow_devices: bool = False, own_names: bool = False
+        aliases: Derive = ()
     ) -> Subscription:
         """One picture for each report of devices that report `rate` times a second, on the second.
 
@@ -177,7 +165,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, "1s" if wait is None else wait, replica, sensors, tags,
                            channels, current_names, counts, derive)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         start = None if after is None else self._nanos(after, source, options)
         stream = source.reader.subscribe(rate, start, options, wait is not None)
         return Subscription(source, options, stream)
@@ -190,8 +178,7 @@ class Store:
         derive: Derive = (), classes: Classes = (),
         with_late: bool | None = None, revision: Instant | None = None,
         aliases: Derive = (), long: bool = False, every: Duration | None = None,
-        order: str = "time", allow_lost: bool = False,
-        follow_devices: bool = False, own_names: bool = False
+        order: str = "time", allow_lost: bool = False
     ) -> Range:
         """Every record stamped after `start`, up to and including `end`.
 
@@ -204,11 +191,11 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
-        by_present_names = current_names and not follow_devices and (_globs(sensors) or tags)
+        by_present_names = current_names and (_globs(sensors) or tags)
         return Range(source, span, options,
                      (_globs(sensors), dict(tags or {})) if by_present_names else None,
                      _step(every), long, order == "stored")
@@ -219,14 +206,13 @@ class Store:
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
         replica: int | None = None, current_names: bool = False, counts: bool = False,
         derive: Derive = (), classes: Classes = (), with_late: bool | None = None,
-        revision: Instant | None = None, aliases: Derive = (), allow_lost: bool = False,
-        follow_devices: bool = False, own_names: bool = False
+        revision: Instant | None = None, aliases: Derive = (), allow_lost: bool = False
     ) -> Matrix:
         """That channel of each sensor that has it, in a row for each exact 1 / `rate` seconds."""
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channel, current_names, counts,
                            derive)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         return Matrix(source, span, rate, self._view(source, span[1], options, with_late, revision))
@@ -238,8 +224,7 @@ class Store:
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (), classes: Classes = (),
         with_late: bool | None = None, revision: Instant | None = None,
-        aliases: Derive = (), every: Duration | None = None, allow_lost: bool = False,
-        follow_devices: bool = False, own_names: bool = False
+        aliases: Derive = (), every: Duration | None = None, allow_lost: bool = False
     ) -> Summary:
         """The count, min, mean and max of each channel, in `points` equal windows.
 
@@ -253,7 +238,7 @@ class Store:
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         options = self._view(source, span[1], options, with_late, revision)
@@ -269,14 +254,13 @@ class Store:
         replica: int | None = None, channels: Sensors = None, current_names: bool = False,
         counts: bool = False, derive: Derive = (), classes: Classes = (),
         with_late: bool | None = None, revision: Instant | None = None,
-        aliases: Derive = (), allow_lost: bool = False,
-        follow_devices: bool = False, own_names: bool = False
+        aliases: Derive = (), allow_lost: bool = False
     ) -> Events:
         """Each change of a boolean or, with `where="v? < 200"`, when conditions began and ended."""
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names, counts,
                            derive)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         conditions = _texts(where)
         options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
@@ -288,13 +272,12 @@ class Store:
         self, start: Instant, end: Instant, *, where: str, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s", derive: Derive = (),
         classes: Classes = (), with_late: bool | None = None, revision: Instant | None = None,
-        aliases: Derive = (), allow_lost: bool = False,
-        follow_devices: bool = False, own_names: bool = False
+        aliases: Derive = (), allow_lost: bool = False
     ) -> Table:
         """The sensors that met a condition such as "v? < 200", by how far each went past it."""
         source = self._source(dataset)
         options = _options(classes, wait, None, sensors, tags, derive=derive)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         return read_ranking(source, span, where,
@@ -304,13 +287,12 @@ class Store:
         self, *, where: str | Sequence[str] = (), after: Instant = "now", dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, channels: Sensors = None, derive: Derive = (),
         classes: Classes = (),
-        aliases: Derive = (),
-        follow_devices: bool = False, own_names: bool = False
+        aliases: Derive = ()
     ) -> Iterator[Events]:
         """As `events`, some at a time as they happen, for ever. It waits out any stall."""
         source = self._source(dataset)
         options = _options(classes, "1s", None, sensors, tags, channels, derive=derive)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         return follow_events(source, self._nanos(after, source, options), _texts(where), options)
 
     @_following_the_name
@@ -319,8 +301,7 @@ class Store:
         follow: bool = False, with_late: bool | None = None,
         partition: str | tuple[int, int] = "0/1", dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", channels: Sensors = None, counts: bool = False,
-        classes: Classes = (), aliases: Derive = (), long: bool = False,
-        own_names: bool = False
+        classes: Classes = (), aliases: Derive = (), long: bool = False
     ) -> Changes:
         """Every record after `start`, or after the batch that gave `cursor`, once, in batches.
 
@@ -331,7 +312,7 @@ class Store:
             raise Invalid("the cursor is empty")
         source = self._source(dataset)
         options = _options(classes, wait, None, sensors, tags, channels, counts=counts)
-        options = _named(source, options, aliases, own_names)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         first, last = (None if each is None else self._nanos(each, source, options)
                        for each in (start, to))
         part = partition if isinstance(partition, str) else "{}/{}".format(*partition)
@@ -344,8 +325,7 @@ class Store:
         self, start: Instant, end: Instant, *, dataset: str = "live", sensors: Sensors = None,
         tags: Tags = None, wait: Duration = "1s", replica: int | None = None,
         channels: Sensors = None, current_names: bool = False, classes: Classes = (),
-        with_late: bool | None = None, revision: Instant | None = None, allow_lost: bool = False,
-        follow_devices: bool = False, own_names: bool = False
+        with_late: bool | None = None, revision: Instant | None = None, allow_lost: bool = False
     ) -> Table:
         """Where sensors missed reports, or their gateway was away.
 
@@ -354,45 +334,23 @@ class Store:
         """
         source = self._source(dataset)
         options = _options(classes, wait, replica, sensors, tags, channels, current_names)
-        options = _named(source, options, (), own_names, follow_devices)
+        options = source.with_read_classes(options)
         options = options.allowing_lost(allow_lost)
         span = self._span(start, end, source, options)
         return read_gaps(source, span, self._view(source, span[1], options, with_late, revision),
                          self._shows_late(with_late) or revision is not None)
 
     @_following_the_name
-    def quality(
-        self, start: Instant, end: Instant, *, every: Duration | None = None, by: str | None = None,
-        dataset: str = "live", sensors: Sensors = None, tags: Tags = None, wait: Duration = "1s",
-        replica: int | None = None, channels: Sensors = None, current_names: bool = False,
-        classes: Classes = (), revision: Instant | None = None, aliases: Derive = (),
-        allow_lost: bool = False, follow_devices: bool = False, own_names: bool = False
-    ) -> Table:
-        """How many records were expected, received, late, missing, bad and unlocked; worst first.
-
-        It has a row for each sensor, or for each value of the tag `by`; and with `every`, for each
-        window too. `longest_gap` is in seconds, and `flat` names channels that never changed.
-        """
-        source = self._source(dataset)
-        options = _options(classes, wait, replica, sensors, tags, channels, current_names)
-        options = _named(source, options, aliases, own_names, follow_devices)
-        options = options.allowing_lost(allow_lost)
-        span = self._span(start, end, source, options)
-        return read_quality(source, span, _step(every), by or "",
-                            self._view(source, span[1], options, False, revision))
-
-    @_following_the_name
     def rejected(
         self, start: Instant | None = None, end: Instant | None = None, *, dataset: str = "live",
         sensors: Sensors = None, tags: Tags = None, channels: Sensors = None,
         current_names: bool = False, counts: bool = False, classes: Classes = (),
-        aliases: Derive = (), long: bool = False,
-        follow_devices: bool = False, own_names: bool = False
+        aliases: Derive = (), long: bool = False
     ) -> Table:
         """The late log: records that were rejected, each with its reason."""
         source = self._source(dataset)
         options = _options(classes, "1s", None, sensors, tags, channels, current_names, counts)
-        options = _named(source, options, aliases, own_names, follow_devices)
+        options = source.with_read_classes(options.with_aliases(_aliases(aliases)))
         first = ALL_TIME[0] if start is None else self._nanos(start, source, options)
         last = ALL_TIME[1] if end is None else self._nanos(end, source, options)
         warn_of(_native.notices_of_late_log(source.reader, first, last, options))

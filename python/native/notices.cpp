@@ -3,7 +3,6 @@
 
 #include "binding.h"
 #include "frontend/lost_notice.h"
-#include "frontend/successor_notice.h"
 
 namespace freezeframe::python {
 namespace {
@@ -48,12 +47,6 @@ void bind_notices(py::module_& module) {
   module.def("notices_of_picture", notices_of_picture);
   module.def("lost_notice_of_pictures", lost_notice_of_pictures);
   module.def("notices_beside_gaps", notices_beside_gaps);
-  module.def("notices_beside_quality", [](Reader& reader, std::int64_t from, std::int64_t to,
-                                          const ReadOptions& options) {
-    return std::vector{
-        describe_left_out(spans_left_out(*reader.dataset(), instant(from), instant(to), options)),
-        successor_notice(find_succeeded(reader, instant(to), options), Caller::library)};
-  });
   module.def("notices_of_late_log", [](const Reader& reader, std::int64_t from, std::int64_t to,
                                        const ReadOptions& options) {
     return texts_of(find_late_log_notices(reader, instant(from), instant(to), options));

@@ -3,7 +3,6 @@
 #include "base/bytes.h"
 #include "binding.h"
 #include "client/conditions.h"
-#include "freezeframe/data_quality.h"
 #include "freezeframe/extent.h"
 #include "freezeframe/grid.h"
 #include "freezeframe/ranking.h"
@@ -19,7 +18,6 @@
 #include "reader/aliases.h"
 #include "text/channel_columns.h"
 #include "text/digest_printer.h"
-#include "text/quality_printer.h"
 
 namespace freezeframe::python {
 namespace {
@@ -151,39 +149,6 @@ auto read_gaps(Reader& reader, std::int64_t from, std::int64_t to, const ReadOpt
                     static_cast<std::int64_t>(gap.late_records)});
   }
   return std::pair(Buffer::of(std::move(rows)), expose(found.dataset));
-}
-
-// The heading of the first column; each row's name and flat channels; and the rest, with the layout
-// that the Python side has. What is not known is below zero.
-auto read_quality_rows(Reader& reader, std::int64_t from, std::int64_t to,
-                       std::optional<std::int64_t> step, const std::string& by,
-                       const ReadOptions& options) {
-  struct Numbers {
-    Instant from;
-    Instant to;
-    double good_percent;
-    std::array<std::uint64_t, 7> counts;
-    double longest_gap;
-  };
-  QualityOptions report{.by = by};
-  if (step) report.every = Duration(*step);
-  std::vector<std::string> names;
-  std::vector<std::string> flat;
-  std::vector<Numbers> numbers;
-  for (QualityRow& row : without_gil(
-           [&] { return read_quality(reader, instant(from), instant(to), report, options); })) {
-    constexpr std::uint64_t unknown = UINT64_MAX;
-    names.push_back(std::move(row.name));
-    flat.push_back(flat_text(row));
-    numbers.push_back(
-        {row.from,
-         row.to,
-         row.good_percent,
-         {row.sensors, row.expected.value_or(unknown), row.received, row.late.value_or(unknown),
-          row.missing.value_or(unknown), row.bad, row.unlocked.value_or(unknown)},
-         std::chrono::duration<double>(row.longest_gap.value_or(-1s)).count()});
-  }
-  return std::tuple(subject_heading(by), names, flat, Buffer::of(std::move(numbers)));
 }
 
 auto sensors_with_gaps(Reader& reader, std::int64_t from, std::int64_t to,
@@ -324,12 +289,6 @@ void bind_reader(py::module_& module) {
              options.allow_lost = allows;
              return options;
            })
-      .def("naming",
-           [](ReadOptions options, bool follow_devices, bool own_names) {
-             options.follow_devices = follow_devices;
-             options.own_names = own_names;
-             return options;
-           })
       .def("of_classes",
            [](ReadOptions options, std::vector<std::string> classes) {
              options.classes = std::move(classes);
@@ -371,7 +330,6 @@ void bind_reader(py::module_& module) {
       .def("follow_events", read_next_events)
       .def("rank", read_ranking)
       .def("gaps", read_gaps)
-      .def("quality", read_quality_rows)
       .def("sensors_with_gaps", sensors_with_gaps)
       .def("sensors_with_late_records", sensors_with_late_records)
       .def("rollup_notice", rollup_notice)
@@ -399,7 +357,7 @@ void bind_reader(py::module_& module) {
              return nanos(without_gil([&] { return reader.stable(options); }));
            })
       .def("fetch_dataset", [](Reader& reader) {
-        return expose(without_gil([&] { return reader.catalog_now({.own_names = true}); }).dataset);
+        return expose(without_gil([&] { return reader.catalog_now(); }).dataset);
       });
 }
 

@@ -27,13 +27,11 @@ bool was_created(const ClusterFile& cluster) {
 }
 
 Error directory_lost(const ClusterFile& cluster) {
-  return {
-      ErrorCode::lost,
-      fmt::format(
-          "the cluster of {} has been used, but no node has its directory. Restore the "
-          "nodes' data folders (see 'A lost group' in docs/recovery.md); or, to start "
-          "again with nothing, remove them all and {}",
-          cluster.path.string(), birth_record_of(cluster).string())};
+  return {ErrorCode::lost,
+          fmt::format("the cluster of {} has been used, but no node has its directory. Restore the "
+                      "nodes' data folders (see 'A lost group' in docs/recovery.md); or, to start "
+                      "again with nothing, remove them all and {}",
+                      cluster.path.string(), birth_record_of(cluster).string())};
 }
 
 std::set<NodeId> nodes_in(const ClusterFile& cluster) {

@@ -3,10 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "base/fail.h"
-#include "directory/channel_tags.h"
 #include "text/cells.h"
 #include "text/table.h"
 #include "text/time_text.h"
@@ -44,9 +42,7 @@ std::string notes_on(const Sensor& sensor, std::string_view its_class,
                      const RejectionReport* rejections) {
   std::vector<std::string> notes;
   notes.reserve(sensor.tags.size());
-  for (const Tag& tag : sensor.tags) {
-    if (!is_channel_tag(tag)) notes.push_back(tag.key + "=" + tag.value);
-  }
+  for (const Tag& tag : sensor.tags) notes.push_back(tag.key + "=" + tag.value);
   if (its_class != default_class) notes.push_back(fmt::format("(class {})", its_class));
   if (sensor.retired) notes.emplace_back("(retired)");
   if (rejections != nullptr) {
@@ -55,12 +51,11 @@ std::string notes_on(const Sensor& sensor, std::string_view its_class,
   return written(fmt::to_string(fmt::join(notes, " ")), Notation::table);
 }
 
-void append_if_known(std::string& out, std::string_view key, std::string_view text) {
+void append_if_known(std::string& out, std::string_view key, const std::string& text) {
   if (!text.empty()) out += fmt::format(R"(,"{}":{})", key, json_text(text));
 }
 
-void append_channels(std::string& out, const Sensor& sensor) {
-  const std::vector<Channel>& channels = sensor.schema->channels;
+void append_channels(std::string& out, const std::vector<Channel>& channels) {
   for (const Channel& channel : channels) {
     fmt::format_to(std::back_inserter(out), R"({}{{"name":{},"type":"{}","unit":{})",
                    &channel == channels.data() ? "" : ",", json_text(channel.name),
@@ -69,9 +64,6 @@ void append_channels(std::string& out, const Sensor& sensor) {
       fmt::format_to(std::back_inserter(out), R"(,"scale":{},"offset":{})", channel.scaling.scale,
                      channel.scaling.offset);
     }
-    const ChannelNotes notes = notes_of(sensor, channel.name);
-    append_if_known(out, "alias", notes.alias);
-    append_if_known(out, "description", notes.description);
     append_if_known(out, "phase", channel.phase);
     append_if_known(out, "circuit", channel.circuit);
     if (const auto& ratio = channel.transformer) {
@@ -151,15 +143,14 @@ void SensorListing::append_json(std::string& out, const Sensor& sensor) const {
   fmt::format_to(to, R"({{"name":{},"id":{},"group":{},"rate":{},"retired":{},"tags":{{)",
                  json_text(sensor.name), raw(sensor.id), raw(sensor.group), sensor.timing.rate,
                  sensor.retired);
-  for (const char* comma = ""; const Tag& tag : sensor.tags) {
-    if (is_channel_tag(tag)) continue;
-    fmt::format_to(to, "{}{}:{}", std::exchange(comma, ","), json_text(tag.key),
+  for (const Tag& tag : sensor.tags) {
+    fmt::format_to(to, "{}{}:{}", &tag == sensor.tags.data() ? "" : ",", json_text(tag.key),
                    json_text(tag.value));
   }
   out += R"(},"channels":[)";
-  append_channels(out, sensor);
+  append_channels(out, sensor.schema->channels);
   out += ']';
-  append_if_known(out, "class", dataset_.class_of(sensor.group));
+  append_if_known(out, "class", std::string(dataset_.class_of(sensor.group)));
   append_if_known(out, "station", sensor.installation.station);
   if (const double hertz = sensor.installation.nominal_hertz; hertz > 0)
     fmt::format_to(to, R"(,"nominal_hz":{})", hertz);

@@ -47,7 +47,6 @@ std::uint64_t selection_hash(const ChangeOptions& options) {
   add(sorted(read.classes));
   add(sorted(read.channels));
   add(read.channels.empty() ? std::vector<ChannelAlias>() : read.aliases);
-  if (read.own_names && !read.channels.empty()) add(read.own_names);
   return hash;
 }
 
@@ -67,8 +66,6 @@ Result<> check_change_options(const ChangeOptions& options) {
     return fail(ErrorCode::usage, "give an instant to start from or a cursor, or follow");
   if (read.allow_lost)
     return fail(ErrorCode::usage, "a feed never passes over lost instants: start again after them");
-  if (read.follow_devices)
-    return fail(ErrorCode::usage, "a feed gives each sensor's records under its own name");
   if (options.partition.number >= options.partition.count)
     return fail(ErrorCode::usage, "there is no such partition");
   if (!read.derive.empty() || read.current_names || read.is_with_late() || read.names_at ||
@@ -269,9 +266,8 @@ Result<> ChangeFeed::Impl::read_range(Instant from, Instant to, const ReadOption
                                       const std::function<Result<>(const Records&)>& each) {
   RangeQuery query = TRY(reads_.cover(to, options)).range(from, to);
   query.is_of_a_feed = true;
-  return reads_.read_range(std::move(query), options, [&](const Records& page) {
-    return reads_.show(page, to, options, each);
-  });
+  return reads_.read_range(std::move(query), options,
+                           [&](const Records& page) { return reads_.show(page, options, each); });
 }
 
 Result<ChangeFeed::Impl::Step> ChangeFeed::Impl::read_final(Instant to) {

@@ -6,7 +6,6 @@
 #include "client/scan_threads.h"
 #include "client/timing.h"
 #include "reader/asked_ahead.h"
-#include "reader/summaries.h"
 #include "reader/units.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -14,10 +13,7 @@
 namespace freezeframe::reads {
 
 DatasetReads::DatasetReads(std::unique_ptr<Admin> admin, std::string name, CatalogUse use)
-    : admin_(std::move(admin)),
-      name_(std::move(name)),
-      holds_all_(use == CatalogUse::whole),
-      news_asked_at_(steady_now()) {
+    : admin_(std::move(admin)), name_(std::move(name)), holds_all_(use == CatalogUse::whole) {
   admin_->hold_only(std::make_shared<directory::Wishes>(use));
   admin_->wish(name_, {.all = holds_all_});
   if (!holds_all_) matcher_.chooser().on_wish = std::bind_front(&Admin::wish, admin_.get(), name_);
@@ -97,7 +93,7 @@ Result<ChoicePtr> DatasetReads::choose_for_conditions(Instant at, const ReadOpti
                                                       Kin kin) {
   Wanted wanted = wanted_by(options);
   add_expressions(conditions, wanted);
-  if (kin != Kin::none) wanted.kin = kin;
+  wanted.kin = kin;
   return launch<ChoicePtr>([&](Done<ChoicePtr> done) {
            done = admit(at, std::move(done));
            if (done)
@@ -148,23 +144,10 @@ Result<Covered> DatasetReads::cover_known(const ReadOptions& options, Instant na
 }
 
 DatasetPtr DatasetReads::view(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
-  const Wanted naming{.aliases = options.aliases,
-                      .kin = options.follow_devices ? Kin::joined : Kin::none,
-                      .own_names = options.own_names,
-                      .mentioned = options.channels};
-  return matcher_.chooser().view(latest, names_of(at, options), naming, options.channels);
-}
-
-std::shared_ptr<const Firsts> DatasetReads::firsts_at(Instant names_at) {
   Chooser& chooser = matcher_.chooser();
-  return chooser.joined(chooser.view(dataset(), names_at)).firsts;
-}
-
-bool DatasetReads::takes_turn_for_news() {
-  const Uptime now = steady_now();
-  if (now < news_asked_at_.load() + 1s) return false;
-  news_asked_at_ = now;
-  return true;
+  const DatasetPtr angled = chooser.with_angles(latest, names_of(at, options));
+  return chooser.view(chooser.with_aliases(angled, options.aliases), names_of(at, options),
+                      options.channels);
 }
 
 DatasetPtr DatasetReads::shown(const DatasetPtr& latest, Instant at, const ReadOptions& options) {
@@ -172,34 +155,32 @@ DatasetPtr DatasetReads::shown(const DatasetPtr& latest, Instant at, const ReadO
   return options.counts ? stored : matcher_.chooser().in_units(stored);
 }
 
-Result<Records> DatasetReads::shown(const Records& records, Instant at,
-                                    const ReadOptions& options) {
-  return in_units(records, *view(dataset(), at, options));
+// Channels never change, so the names of any instant will do.
+Result<Records> DatasetReads::shown(const Records& records, const ReadOptions& options) {
+  Chooser& chooser = matcher_.chooser();
+  const DatasetPtr named = chooser.with_aliases(dataset(), options.aliases);
+  return in_units(records, *chooser.view(named, Instant::max(), options.channels));
 }
 
-Result<> DatasetReads::show(const Records& records, Instant at, const ReadOptions& options,
+Result<> DatasetReads::show(const Records& records, const ReadOptions& options,
                             const std::function<Result<>(const Records&)>& each) {
   if (options.counts || !has_counts(records)) return each(records);
   const SensorId newest = std::ranges::max(records.sensor);
   if (dataset()->find(newest) == nullptr) TRY(dataset_with({&newest, 1}));
-  return each(TRY(shown(records, at, options)));
+  return each(TRY(shown(records, options)));
 }
 
 void DatasetReads::show_at(Instant at, const ReadOptions& options, Done<Picture> done,
                            bool with_departed) {
   if (!options.counts) {
-    done = [this, at,
-            wanted = ReadOptions{.wait = options.wait,
-                                 .channels = options.channels,
-                                 .current_names = options.current_names,
-                                 .aliases = options.aliases,
-                                 .names_at = options.names_at,
-                                 .follow_devices = options.follow_devices,
-                                 .own_names = options.own_names},
+    done = [this,
+            wanted =
+                ReadOptions{
+                    .wait = options.wait, .channels = options.channels, .aliases = options.aliases},
             done = std::move(done)](Result<Picture> picture) {
       if (!picture || !has_counts(*picture->records)) return done(std::move(picture));
       await_sensors(*picture->records, wanted, [=, this]() mutable {
-        Result<Records> records = shown(*picture->records, at, wanted);
+        Result<Records> records = shown(*picture->records, wanted);
         if (!records) return done(fail(records.error()));
         picture->records = std::make_shared<const Records>(std::move(*records));
         done(std::move(picture));
@@ -213,12 +194,11 @@ void DatasetReads::show_at(Instant at, const ReadOptions& options, Done<Picture>
 
 void DatasetReads::show_range(Instant from, Instant to, const ReadOptions& options,
                               Done<Records> done) {
-  collect_range(
-      from, to, options, [this, to, options, done = std::move(done)](Result<Records> read) {
-        if (options.counts || !read || !has_counts(*read)) return done(std::move(read));
-        const auto records = std::make_shared<const Records>(std::move(*read));
-        await_sensors(*records, options, [=, this] { done(shown(*records, to, options)); });
-      });
+  collect_range(from, to, options, [this, options, done = std::move(done)](Result<Records> read) {
+    if (options.counts || !read || !has_counts(*read)) return done(std::move(read));
+    const auto records = std::make_shared<const Records>(std::move(*read));
+    await_sensors(*records, options, [=, this] { done(shown(*records, options)); });
+  });
 }
 
 void DatasetReads::await_sensors(const Records& records, const ReadOptions& options,
@@ -384,19 +364,6 @@ std::future<Result<Answer>> DatasetReads::ask(const Question& question,
 Result<Answer> DatasetReads::await(std::future<Result<Answer>> asked, Instant at) const {
   Result<Answer> answer = asked.get();
   return answer ? std::move(answer) : fail(explain(std::move(answer.error()), at));
-}
-
-Result<> DatasetReads::summarise(const SummaryQuery& query, const ReadOptions& options,
-                                 const std::function<Result<>(SensorSummary&)>& each) {
-  const AskPage ask = [&](const Question& question, NodeId first_choice) -> AwaitPage {
-    ReadTerms terms = terms_of(options);
-    terms.first_choice = first_choice;
-    const auto asked = std::make_shared<std::future<Result<Answer>>>(launch<Answer>([&](auto done) {
-      loops.dispatch({{question, terms, done}});
-    }));
-    return [this, asked, to = query.to] { return await(std::move(*asked), to); };
-  };
-  return merge_summaries(TRY(gather(query, terms_of(options)).get()), ask, each);
 }
 
 Result<> DatasetReads::find_stretches(GapFinder& finder, const ReadOptions& options,

@@ -79,8 +79,8 @@ class DatasetReads {
 
   // That view as the caller gets it, and records of it likewise.
   DatasetPtr shown(const DatasetPtr& latest, Instant at, const ReadOptions& options);
-  Result<Records> shown(const Records& records, Instant at, const ReadOptions& options);
-  Result<> show(const Records& records, Instant at, const ReadOptions& options,
+  Result<Records> shown(const Records& records, const ReadOptions& options);
+  Result<> show(const Records& records, const ReadOptions& options,
                 const std::function<Result<>(const Records&)>& each);
 
   // Only without `with_departed` does it choose a revision, if the options need one.
@@ -138,16 +138,6 @@ class DatasetReads {
   std::future<Result<Answer>> ask(const Question& question, const ReadOptions& options);
   Result<Answer> await(std::future<Result<Answer>> asked, Instant at) const;
 
-  // Gives `each` one sensor at a time, by id.
-  Result<> summarise(const SummaryQuery& query, const ReadOptions& options,
-                     const std::function<Result<>(SensorSummary&)>& each);
-
-  // By the tags of that instant, as last fetched.
-  std::shared_ptr<const Firsts> firsts_at(Instant names_at);
-
-  // Whether a notice may ask the directory for news now, as it may once a second.
-  bool takes_turn_for_news();
-
   // Gives the finder every page of its query, from all groups side by side.
   Result<> find_stretches(GapFinder& finder, const ReadOptions& options, Uptime deadline);
   Result<> stream(Scan& scan, Instant at, const std::function<Result<>(const Scan::Page&)>& each);
@@ -176,7 +166,6 @@ class DatasetReads {
   std::string name_;
   const bool holds_all_;
   std::atomic<std::size_t> in_flight_ = 0;
-  std::atomic<Uptime> news_asked_at_;
   std::atomic<Instant> last_revision_ = beginning_of_time;  // That a read chose, and was given.
   std::atomic<Instant> archive_end_ = end_of_time;          // Until it is known.
 

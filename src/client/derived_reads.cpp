@@ -4,7 +4,6 @@
 
 #include "client/referred_classes.h"
 #include "history/reading/page.h"
-#include "reader/joined_devices.h"
 #include "reader/summaries.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -294,7 +293,7 @@ Result<> DerivedReads::read_range(const DerivationPtr& derivation,
     TRY(reads_.read_range(
         TRY(reads_.cover(to, whole)).range(looking_back_from(from, *derivation), to), whole,
         [&](const Records& page) {
-          return reads_.show(page, to, whole, std::bind_front(add, false));
+          return reads_.show(page, whole, std::bind_front(add, false));
         }));
     return add(true, {});
   };
@@ -400,11 +399,7 @@ Result<> DerivedReads::summarise(const DerivationPtr& derivation, const SummaryQ
   for (auto& [sensor, summary] : summaries) {
     summary.sensor = sensor;
     summary.layout = derivation->dataset->find(sensor)->schema->layout;
-  }
-  if (options.follow_devices)
-    join_windows(summaries, *derivation->dataset, *reads_.firsts_at(names_of(query.to, options)));
-  for (const auto& [sensor, summary] : summaries) {
-    if (!summary.windows.empty()) TRY(each(TRY(present(summary, query, choice))));
+    TRY(each(TRY(present(summary, query, choice))));
   }
   return {};
 }

@@ -41,10 +41,7 @@ EventWalk::EventWalk(Reader& reader, Instant from, std::vector<std::string> cond
       classes_at_(options_.classes_at),
       manner_(manner),
       kin_(manner == Manner::watching ? Kin::all : Kin::none),
-      position_(from) {
-  // A trigger must not stop because a channel in its condition has been given an alias.
-  options_.own_names |= manner == Manner::watching;
-}
+      position_(from) {}
 
 Result<> EventWalk::read_to(Instant to, const Each& each) {
   TRY(check_span(position_, to));
@@ -174,7 +171,7 @@ Result<DerivationPtr> EventWalk::derive(const Choice& choice,
                                         const std::vector<derive::Wanted>& definitions,
                                         bool is_lenient) {
   // The choice's catalogue has the names of the instant.
-  const ReadOptions whole{.current_names = true, .counts = options_.counts, .own_names = true};
+  const ReadOptions whole{.current_names = true, .counts = options_.counts};
   return derive::Derivation::of(*reads_.shown(choice.dataset, {}, whole), choice.sensors,
                                 definitions, options_.channels, options_.referable,
                                 {choice.unrecorded, is_lenient, manner_ == Manner::watching});

@@ -100,12 +100,6 @@ class GridSummary {
 
 }  // namespace
 
-Result<Hold> whole_steps_in(Instant from, Instant to, Duration step) {
-  const Grid grid = TRY(grid_in(from, to, step));
-  const Instant start = grid.first - step == from ? from : std::min(grid.first, to);
-  return Hold{start, std::max(start, grid.last)};
-}
-
 Result<> pictures_every(Reader& reader, Instant from, Instant to, Duration step,
                         const ReadOptions& options,
                         const std::function<Result<>(const Picture&)>& each) {
@@ -122,12 +116,14 @@ Result<> pictures_every(Reader& reader, Instant from, Instant to, Duration step,
 Result<> summary_every(Reader& reader, Instant from, Instant to, Duration step,
                        const ReadOptions& options,
                        const std::function<Result<>(const Summary&)>& each) {
-  const Hold whole = TRY(whole_steps_in(from, to, step));
+  const Grid grid = TRY(grid_in(from, to, step));
   const ReadOptions pinned = TRY(options_for_parts(reader, to, options));
+  const Instant whole_from = grid.first - step == from ? from : std::min(grid.first, to);
   // Rollups may outlast every picture of the span, so the catalogue cannot go by one.
   const CatalogView view = TRY(ReaderInside::derived_of(reader).view_of(
       TRY(ReaderInside::of(reader).choose(to, pinned)), pinned));
-  return GridSummary(reader, pinned, view.dataset, each).read(from, whole.from, whole.to, to, step);
+  return GridSummary(reader, pinned, view.dataset, each)
+      .read(from, whole_from, std::max(whole_from, grid.last), to, step);
 }
 
 }  // namespace freezeframe

@@ -56,12 +56,6 @@ Result<> LatestNumbers::add_sensor(const Sensor& sensor, const Sensor* stored) {
   for (const Channel& channel : sensor.schema->channels) {
     if (is_bytes(channel.field.type)) continue;
     found = std::ranges::find(found, schema.channels.end(), channel.name, &Channel::name);
-    if (found == schema.channels.end() && stored != nullptr) {
-      // It was selected by its own name, and has its stored alias among all the channels.
-      const std::vector<Channel>& own = stored->schema->channels;
-      const auto named = std::ranges::find(own, channel.name, &Channel::name);
-      if (named != own.end()) found = schema.channels.begin() + (named - own.begin());
-    }
     if (found == schema.channels.end()) return reads::not_as_stored(sensor.id);
     const std::size_t place = found - schema.channels.begin();
     Column column{&channel, offset_in(schema.layout, place), channel.field.type};

@@ -32,22 +32,17 @@ class MatrixFiller {
   Result<> choose(Instant to, const ReadOptions& given) {
     TRY(numbers_.choose(reader_, to, given));
     const std::vector<Track>& tracks = numbers_.tracks();
-    const auto firsts =
-        given.follow_devices
-            ? ReaderInside::of(reader_).firsts_at(reads::names_of(to, numbers_.options()))
-            : std::make_shared<const reads::Firsts>();
-    bool is_wide = false;
     for (const Track& track : tracks) {
-      const auto first = firsts->find(track.sensor->id);
-      Device* device = first != firsts->end() ? &devices_[first->second] : nullptr;
-      device_of_.push_back(device);
-      for (std::size_t column = track.first; column < track.end; ++column)
-        places_.push_back(place_for(*track.sensor, *numbers_.columns()[column].channel, device));
-      is_wide |= (device != nullptr ? device->places.size() : track.end - track.first) > 1;
+      for (std::size_t column = track.first; column < track.end; ++column) {
+        const Channel& channel = *numbers_.columns()[column].channel;
+        matrix.columns.push_back({track.sensor->id, track.sensor->name, channel});
+        if (!fits_a_float32(channel.field.type)) matrix.type = ChannelType::float64;
+      }
     }
     if (matrix.columns.empty() && !tracks.empty())
       return fail(ErrorCode::usage, "a matrix needs a channel that holds numbers");
-    if (!is_wide) return {};
+    const auto is_wide = [](const Track& track) { return track.end - track.first > 1; };
+    if (std::ranges::none_of(tracks, is_wide)) return {};
     for (Matrix::Column& column : matrix.columns) column.name += '/' + column.channel.name;
     return {};
   }
@@ -63,7 +58,6 @@ class MatrixFiller {
     matrix.values.resize(rows * matrix.columns.size() * number_size(matrix.type));
     if (matrix.values.empty()) return {};
     filled_.assign(numbers_.tracks().size(), 0);
-    for (auto& [first, device] : devices_) device.stamps.assign(rows, beginning_of_time);
     const ReadOptions& options = numbers_.options();
     if (!reached_) TRY(add(*TRY(reader_.at(reached_.emplace(instants_[0]), options)).records));
     const auto add_page = [&](const Records& page) {
@@ -81,12 +75,6 @@ class MatrixFiller {
 
  private:
   using Track = LatestNumbers::Track;
-
-  // One that is followed through several sensors. They share columns.
-  struct Device {
-    std::vector<std::size_t> places;  // Of those in the matrix.
-    std::vector<Instant> stamps;      // Of the record that each row shows so far.
-  };
 
   using AddPage = std::function<Result<>(const Records&)>;
 
@@ -112,8 +100,7 @@ class MatrixFiller {
       auto inside = insides_.begin();
       TRY(filler_.numbers_.add(
           rest_,
-          [&](std::size_t place, Instant stamp) {
-            if (filler_.device_of_[place] != nullptr) return filler_.fill_before(stamp, place);
+          [&](std::size_t place, Instant) {
             filler_.fill_before(inside->from, place);
             filler_.filled_[place] = (inside++)->end;
           },
@@ -127,27 +114,23 @@ class MatrixFiller {
       std::size_t end = 0;  // The first row that its last record may show in.
     };
 
-    // A device's sensors contend for each row, so all their records are left.
     Result<> take(const reads::DecodedRun& run) {
       const std::size_t place = TRY(filler_.numbers_.place_of(run.columns.sensor, *run.layout));
       stamps_.resize(run.count);
       flags_.resize(run.count);
       run.put_stamps(stamps_.data());
       run.put_flags(flags_.data());
-      const bool is_alone = filler_.device_of_[place] == nullptr;
-      if (is_alone) {
-        insides_.push_back({stamps_.front(), filler_.matrix.type == ChannelType::float32
-                                                 ? fill_inside<float>(run, place)
-                                                 : fill_inside<double>(run, place)});
+      insides_.push_back({stamps_.front(), filler_.matrix.type == ChannelType::float32
+                                               ? fill_inside<float>(run, place)
+                                               : fill_inside<double>(run, place)});
+      const std::size_t last = run.count - 1;
+      values_.clear();
+      for (std::size_t channel = 0; const Field& field : *run.layout) {
+        const std::uint8_t* value = run.values[channel++] + last * field.size;
+        values_.insert(values_.end(), value, value + field.size);
       }
-      for (std::size_t i = is_alone ? run.count - 1 : 0; i < run.count; ++i) {
-        values_.clear();
-        for (std::size_t channel = 0; const Field& field : *run.layout) {
-          const std::uint8_t* value = run.values[channel++] + i * field.size;
-          values_.insert(values_.end(), value, value + field.size);
-        }
-        rest_.push_back({{run.columns.sensor}, {stamps_[i]}, {}, flags_[i], run.layout, values_});
-      }
+      rest_.push_back(
+          {{run.columns.sensor}, {stamps_[last]}, {}, flags_[last], run.layout, values_});
       return {};
     }
 
@@ -168,7 +151,7 @@ class MatrixFiller {
         if (is_bytes(type)) continue;
         const std::uint8_t* const values = run.values[channel];
         std::uint8_t* const to =
-            &filler_.matrix.values[filler_.places_[column++] * instants.size() * sizeof(Number)];
+            &filler_.matrix.values[column++ * instants.size() * sizeof(Number)];
         for (std::size_t row = first, i = 0; row < end; ++row) {
           while (stamps[i + 1] <= instants[row]) ++i;
           const bool is_shown =
@@ -184,7 +167,7 @@ class MatrixFiller {
     const AddPage& add_page_;
     reads::WindowDecoder decoder_;
     std::span<const reads::RecordPage> pages_;
-    std::vector<Inside> insides_;  // One for each row of `rest_` whose sensor is alone.
+    std::vector<Inside> insides_;  // One for each row of `rest_`.
     Records rest_;                 // The records that have yet to be put in their rows.
     std::vector<Instant> stamps_;
     std::vector<std::uint32_t> flags_;
@@ -210,36 +193,16 @@ class MatrixFiller {
                         [&] { return std::make_unique<RunsWork>(*this, add_page); });
   }
 
-  std::size_t place_for(const Sensor& sensor, const Channel& channel, Device* device) {
-    if (!fits_a_float32(channel.field.type)) matrix.type = ChannelType::float64;
-    if (device != nullptr) {
-      for (const std::size_t place : device->places) {
-        const Channel& other = matrix.columns[place].channel;
-        if (other.name == channel.name && other.unit == channel.unit) return place;
-      }
-      device->places.push_back(matrix.columns.size());
-    }
-    matrix.columns.push_back({sensor.id, sensor.name, channel});
-    return matrix.columns.size() - 1;
-  }
-
   template <class Number>
   void fill_before(Instant stamp, std::size_t place) {
     const Track& track = numbers_.tracks()[place];
     const std::size_t rows = instants_.size();
-    Device* const device = device_of_[place];
     for (std::size_t& row = filled_[place]; row < rows && instants_[row] < stamp; ++row) {
-      const auto put = [&](std::size_t column, double value) {
-        store(&matrix.values[(column * rows + row) * sizeof(Number)], static_cast<Number>(value));
-      };
-      if (device != nullptr) {
-        if (track.stamp < device->stamps[row]) continue;
-        device->stamps[row] = track.stamp;
-        for (const std::size_t column : device->places) put(column, NAN);
-      }
       const bool is_fresh = track.is_fresh_at(instants_[row]);
-      for (std::size_t column = track.first; column < track.end; ++column)
-        put(places_[column], is_fresh ? numbers_.columns()[column].value : NAN);
+      for (std::size_t column = track.first; column < track.end; ++column) {
+        store(&matrix.values[(column * rows + row) * sizeof(Number)],
+              static_cast<Number>(is_fresh ? numbers_.columns()[column].value : NAN));
+      }
     }
   }
 
@@ -257,9 +220,6 @@ class MatrixFiller {
   Reader& reader_;
   const reads::ReportSchedule schedule_;
   LatestNumbers numbers_;
-  std::map<SensorId, Device> devices_;
-  std::vector<Device*> device_of_;   // For each track. Null if it has columns of its own.
-  std::vector<std::size_t> places_;  // In the matrix, of each of the tracks' columns.
   std::vector<std::size_t> filled_;  // The rows of each track that have their values.
   std::vector<Instant> instants_;    // Those of the rows' pictures.
   std::optional<Instant> reached_;

@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
-#include <boost/algorithm/string.hpp>
 
 #include "base/fail.h"
-#include "base/glob.h"
 #include "client/derive/expression.h"
 #include "runtime/clock.h"
 #include "text/time_text.h"
@@ -20,25 +18,11 @@ void add_referred(const derive::Term& term, std::vector<std::string>& names) {
   for (const derive::Term& each : term.arguments) add_referred(each, names);
 }
 
-// A condition may be a glob and a limit, which is no expression. So this takes every word that
-// might name a channel, and one that does not is harmless.
-void add_mentioned(const std::string& text, std::vector<std::string>& globs) {
-  for (const char* separators : {"\"", "<>=", "<>=!(),+-*/^\" "}) {
-    std::vector<std::string> parts;
-    for (std::string& glob : boost::split(parts, text, boost::is_any_of(separators))) {
-      boost::trim(glob);
-      if (!glob.empty() && check_patterns({&glob, 1}) && std::ranges::count(globs, glob) == 0)
-        globs.push_back(std::move(glob));
-    }
-  }
-}
-
 }  // namespace
 
 void add_expressions(std::span<const std::string> texts, Wanted& wanted) {
   for (const std::string& text : texts) {
     wanted.binds_channels = true;
-    add_mentioned(text, wanted.mentioned);
     if (text.find("of") == std::string::npos) continue;
     Result<derive::Definition> parsed = derive::parse_definition(text);
     if (!parsed) parsed = derive::parse_expression(text);
@@ -79,9 +63,6 @@ Wanted wanted_by(const ReadOptions& options) {
   wanted.aliases = options.aliases;
   wanted.names_at = options.names_at;
   wanted.classes_at = options.classes_at;
-  wanted.kin = options.follow_devices ? Kin::joined : Kin::none;
-  wanted.own_names = options.own_names;
-  wanted.mentioned = options.channels;
   wanted.binds_channels = !options.aliases.empty();
   add_expressions(options.derive, wanted);
   if (Selection& ids = wanted.ids) {
@@ -92,8 +73,7 @@ Wanted wanted_by(const ReadOptions& options) {
 }
 
 bool needs_catalog(const ReadOptions& options) {
-  return is_filtered(options) || !options.channels.empty() || !options.aliases.empty() ||
-         options.follow_devices;
+  return is_filtered(options) || !options.channels.empty() || !options.aliases.empty();
 }
 
 ReadOptions of_final_view(ReadOptions options) {

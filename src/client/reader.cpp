@@ -11,7 +11,6 @@
 #include "client/moved_sensors.h"
 #include "client/silences.h"
 #include "reader/asked_ahead.h"
-#include "reader/joined_devices.h"
 #include "reader/summaries.h"
 #include "reader/totals.h"
 #include "runtime/clock.h"
@@ -96,22 +95,6 @@ Result<> count_late_logged(Reader& reader, ReadOptions options, bool counts_futu
   });
 }
 
-// The sensors of devices that have several are read first, so that all can still be given by id.
-Result<std::map<SensorId, SensorSummary>> summarise_devices(DatasetReads& reads, SummaryQuery query,
-                                                            const Choice& choice,
-                                                            const ReadOptions& options) {
-  std::map<SensorId, SensorSummary> summaries;
-  if (choice.firsts.empty()) return summaries;
-  std::erase_if(*query.sensors, [&](SensorId id) { return !choice.firsts.contains(id); });
-  if (query.sensors->empty()) return summaries;
-  TRY(reads.summarise(query, options, [&](SensorSummary& summary) -> Result<> {
-    summaries[summary.sensor] = summary;
-    return {};
-  }));
-  join_windows(summaries, *choice.narrowed, choice.firsts);
-  return summaries;
-}
-
 // The gaps of a class are those of the sensors that are in it at `to`. Those of one that has
 // changed class are sought in all its groups, except for a notice, which must wait for no more
 // classes than its read.
@@ -190,14 +173,6 @@ Result<std::unique_ptr<Reader>> Reader::connect(const std::string& cluster_file,
 
 void Reader::async_at(Instant at, const ReadOptions& options, Done<Picture> done) {
   if (const Result<> valid = check_instant(at); !valid) return done(fail(valid.error()));
-  if (options.follow_devices) {
-    done = [impl = impl_.get(), names_at = names_of(at, options),
-            done = std::move(done)](Result<Picture> picture) {
-      if (picture)
-        picture->records = latest_of_devices(picture->records, *impl->firsts_at(names_at));
-      done(std::move(picture));
-    };
-  }
   if (options.derive.empty()) return impl_->show_at(at, options, std::move(done));
   impl_->pin(at, options,
              [impl = impl_.get(), at, done = std::move(done)](Result<ReadOptions> pinned) {
@@ -240,9 +215,8 @@ Result<> Reader::range(Instant from, Instant to, const ReadOptions& options,
     return impl_->derived.read_range(derivation, derivation->sensors, from, to, pinned, each);
   }
   const auto scan = TRY(impl_->scan_range(*this, from, to, pinned, {order}));
-  return impl_->stream(*scan, to, [&](const Scan::Page& page) {
-    return impl_->show(page.records, to, options, each);
-  });
+  return impl_->stream(
+      *scan, to, [&](const Scan::Page& page) { return impl_->show(page.records, options, each); });
 }
 
 // No group tells of a change to them, so a reader that lives long has to ask.
@@ -291,7 +265,7 @@ Result<> Reader::rejected(
         "rejected records are no series to derive from; read a range with its late records");
   const auto scan = TRY(impl_->scan_rejected(from, to, options));
   return impl_->stream(*scan, to, [&](const Scan::Page& page) {
-    return impl_->show(page.records, to, options,
+    return impl_->show(page.records, options,
                        [&](const Records& records) { return each(records, page.reasons); });
   });
 }
@@ -314,11 +288,15 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
   if (!options.derive.empty())
     return impl_->derived.summarise(TRY(impl_->derived.derivation_of(choice, options)), query,
                                     options, each);
-  const auto joined = TRY(summarise_devices(*impl_, query, *choice, options));
-  return impl_->summarise(query, options, [&](const SensorSummary& own) -> Result<> {
-    const SensorSummary& summary = joined.contains(own.sensor) ? joined.at(own.sensor) : own;
-    return summary.windows.empty() ? Result<>() : each(TRY(present(summary, query, *choice)));
-  });
+  const AskPage ask = [&](const Question& question, NodeId first_choice) -> AwaitPage {
+    ReadTerms terms = terms_of(options);
+    terms.first_choice = first_choice;
+    const auto asked = std::make_shared<std::future<Result<Answer>>>(launch<Answer>([&](auto done) {
+      impl_->loops.dispatch({{question, terms, done}});
+    }));
+    return [this, asked, to] { return impl_->await(std::move(*asked), to); };
+  };
+  return merge_summaries(TRY(impl_->gather(query, terms_of(options)).get()), *choice, ask, each);
 }
 
 Result<> Reader::events(Instant from, Instant to, const std::vector<std::string>& conditions,
@@ -384,7 +362,7 @@ Result<Gaps> Reader::gaps(Instant from, Instant to, const ReadOptions& given,
         "it is no longer known when sensors with no rate had a gateway in this span; select "
         "only sensors with a rate, or another span");
   }
-  found.gaps = finder.finish(end, silences, choice->firsts);
+  found.gaps = finder.finish(end, silences);
   plain.revision = options.revision;
   if (plain.revision) TRY(count_late_shown(*this, plain, found));
   if (effort.late_log == whole) TRY(count_late_logged(*this, plain, effort.as_of_0_4, found));

@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "base/object_store.h"
 #include "base/overloaded.h"
-#include "directory/channel_tags.h"
 #include "directory/health.h"
 #include "directory/labels.h"
 #include "directory/names.h"
@@ -333,20 +332,6 @@ Result<Edits> edits_for(const Catalog& catalog, const SetAngles& change) {
     const Sensor& sensor = *TRY(sensor_in(dataset, id));
     SensorFacts facts = facts_of(sensor);
     facts.tags = tags_with_angles(sensor, change.settings);
-    if (facts.tags == sensor.tags) continue;
-    TRY(check_sensor({.name = sensor.name, .tags = facts.tags}));
-    edits.emplace_back(PutSensor{dataset.name, id, std::move(facts)});
-  }
-  return edits;
-}
-
-Result<Edits> edits_for(const Catalog& catalog, const SetChannelTags& change) {
-  const Dataset& dataset = *TRY(catalog.dataset(change.dataset));
-  Edits edits;
-  for (const auto& [id, tags] : change.sensors) {
-    const Sensor& sensor = *TRY(sensor_in(dataset, id));
-    SensorFacts facts = facts_of(sensor);
-    facts.tags = TRY(with_channel_tags(sensor, tags));
     if (facts.tags == sensor.tags) continue;
     TRY(check_sensor({.name = sensor.name, .tags = facts.tags}));
     edits.emplace_back(PutSensor{dataset.name, id, std::move(facts)});

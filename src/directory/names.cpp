@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/fail.h"
-#include "directory/channel_tags.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -58,14 +57,9 @@ Result<> check_channel_list(const std::vector<Channel>& channels) {
 }
 
 Result<> check_facts(const SensorSpec& spec) {
-  const std::size_t notes = std::ranges::count_if(spec.tags, is_channel_tag);
-  if (spec.tags.size() - notes > tags_max) {
-    return fail(ErrorCode::invalid, "{} tags are more than the limit of {}",
-                spec.tags.size() - notes, tags_max);
-  }
-  if (notes > channel_tags_max) {
-    return fail(ErrorCode::invalid, "{} aliases and descriptions are more than the limit of {}",
-                notes, channel_tags_max);
+  if (spec.tags.size() > tags_max) {
+    return fail(ErrorCode::invalid, "{} tags are more than the limit of {}", spec.tags.size(),
+                tags_max);
   }
   for (const Tag& tag : spec.tags) {
     TRY(check_text("a tag's key", tag.key));

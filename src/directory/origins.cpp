@@ -134,27 +134,4 @@ std::vector<SensorId> with_kin(const Dataset& dataset, std::vector<SensorId> sen
   return sensors;
 }
 
-// A sensor follows at most one, whose id is lower.
-std::map<SensorId, SensorId> first_kin_in(const Dataset& dataset) {
-  std::map<SensorId, SensorId> firsts;
-  for (const auto& [sensor, other] : links_in(dataset)) {
-    if (other < sensor) firsts[sensor] = firsts.try_emplace(other, other).first->second;
-  }
-  return firsts;
-}
-
-std::vector<SensorId> with_all_kin(const Dataset& dataset, std::vector<SensorId> sensors) {
-  const std::map<SensorId, SensorId> firsts = first_kin_in(dataset);
-  std::set<SensorId> selected;
-  for (const auto& [sensor, first] : firsts) {
-    if (std::ranges::binary_search(sensors, sensor)) selected.insert(first);
-  }
-  for (const auto& [sensor, first] : firsts) {
-    if (selected.contains(first)) sensors.push_back(sensor);
-  }
-  std::ranges::sort(sensors);
-  sensors.erase(std::unique(sensors.begin(), sensors.end()), sensors.end());
-  return sensors;
-}
-
 }  // namespace freezeframe::devices

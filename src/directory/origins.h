@@ -2,7 +2,6 @@
 // device. A sensor's channels never change, so a device that changes its own goes on in another.
 #pragma once
 
-#include <map>
 #include <string_view>
 #include <vector>
 
@@ -65,11 +64,5 @@ bool may_get_kin(const Dataset& dataset, const std::vector<SensorId>& sensors);
 // These sensors, and their kin that are not retired: those that follow them, or that they follow,
 // at any remove. Both are sorted.
 std::vector<SensorId> with_kin(const Dataset& dataset, std::vector<SensorId> sensors);
-
-// The same with the retired ones.
-std::vector<SensorId> with_all_kin(const Dataset& dataset, std::vector<SensorId> sensors);
-
-// For each sensor that has kin, the first of them all, which may be itself.
-std::map<SensorId, SensorId> first_kin_in(const Dataset& dataset);
 
 }  // namespace freezeframe::devices

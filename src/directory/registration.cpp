@@ -4,7 +4,6 @@
 #include <unordered_set>
 
 #include "base/fail.h"
-#include "directory/channel_tags.h"
 #include "directory/doubt_intervals.h"
 #include "directory/labels.h"
 #include "directory/names.h"
@@ -103,7 +102,6 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
   SensorFacts facts = facts_of(sensor);
   if (!is_a_gateways(sensor) || describe_a_device(spec.tags)) {
     if (!spec.tags.empty()) facts.tags = keeping_angle_tags(spec.tags, sensor.tags);
-    keep_channel_tags(facts.tags, sensor.tags);
     keep_doubts(facts.tags, sensor.tags);
     if (spec.timing != Timing{}) facts.timing = spec.timing;
   } else if (!says_nothing_new(spec, sensor)) {

@@ -63,7 +63,6 @@ std::string print_head(const Head& head) {
   if (!options.classes.empty()) json["classes"] = options.classes;
   for (const auto& [name, glob] : options.aliases)
     json["aliases"].push_back({{"name", name}, {"glob", glob}});
-  if (options.own_names) json["own_names"] = true;
   if (!head.as_of_0_7) json["channel_rules"] = 2;
   if (!head.gaps_as_of_0_8 && head.gaps > 0) json["gap_rules"] = 2;
   for (const auto& [sensor, states] : head.earlier_states)
@@ -90,7 +89,6 @@ Result<Head> parse_head(std::string_view text) {
     if (json.contains("classes")) json.at("classes").get_to(head.options.classes);
     for (const auto& alias : json.value("aliases", Json::array()))
       head.options.aliases.push_back({alias.at("name"), alias.at("glob")});
-    head.options.own_names = json.value("own_names", false);
     head.as_of_0_7 = !json.contains("channel_rules");
     head.gaps_as_of_0_8 = !json.contains("gap_rules");
     for (const auto& each : json.value("earlier_states", Json::array()))

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/host.h"
-#include "freezeframe/channel_notes.h"
 #include "reader/choice.h"
 #include "wire/quality.h"
 
@@ -25,15 +24,10 @@ Result<> judge_values(Reader& reader, const Excerpt& excerpt, const ReadOptions&
   if (std::ranges::none_of(qualities, &Quality::has_value)) return {};
   std::vector<Quality> wanted;
   for (const Channel& channel : part.sensor->schema->channels) {
-    auto place = static_cast<std::size_t>(
-        std::ranges::find(whole.channels, channel.name, &Channel::name) - whole.channels.begin());
-    // One that was selected by its own name has its stored alias among all the channels.
-    if (const auto own = std::ranges::find(whole.stored_names, channel.name);
-        place == qualities.size() && own != whole.stored_names.end() &&
-        !notes_of(*part.sensor, channel.name).alias.empty())
-      place = own - whole.stored_names.begin();
+    const auto stored = std::ranges::find(whole.channels, channel.name, &Channel::name);
     // A derived channel is NaN wherever it is bad.
-    wanted.push_back(place == qualities.size() ? OwnQuality() : qualities[place]);
+    wanted.push_back(stored == whole.channels.end() ? OwnQuality()
+                                                    : qualities[stored - whole.channels.begin()]);
   }
   std::vector<bool>& good = part.good.in_bad_rows;
   TRY(reader.range(excerpt.from, excerpt.to, options, [&](const Records& page) -> Result<> {
@@ -120,8 +114,6 @@ Result<> find_good_values(Reader& reader, const Excerpt& excerpt, ReadOptions op
   options.filter = {};
   options.channels.clear();
   options.derive.clear();
-  // Earlier spans are searched, in which the channels may have had other aliases.
-  if (!options.current_names && !options.names_at) options.names_at = excerpt.to;
   if (part.has_partly_bad_rows) TRY(judge_values(reader, excerpt, options, part));
   if (!part.starts_bad) return {};
 

@@ -8,7 +8,6 @@
 #include "tables/range_rows.h"
 #include "text/event_printer.h"
 #include "text/gap_printer.h"
-#include "text/quality_printer.h"
 #include "text/ranking_printer.h"
 #include "text/record_printer.h"
 #include "text/summary_printer.h"
@@ -18,8 +17,6 @@ namespace {
 
 using tables::ArrowStream;
 using tables::RecordKind;
-
-constexpr std::size_t quality_rows_at_once = 1024;
 
 // The catalogue is fetched only once records have come, since that of rejected ones may grow until
 // then.
@@ -201,18 +198,6 @@ Result<> AnswerOutput::ranking(Instant from, Instant to, const std::string& cond
 Result<> AnswerOutput::gaps(const Gaps& found) const {
   if (is_arrow) return write_whole({tables::gap_columns(found.counts_late), write}, found);
   return write(print_gaps(*found.dataset, found.gaps, found.counts_late, notation));
-}
-
-Result<> AnswerOutput::quality(Instant from, Instant to, const QualityOptions& report) const {
-  QualityPrinter printer(notation, report.by);
-  ArrowStream stream(tables::quality_columns(report.by), write);
-  const std::vector<QualityRow> rows = TRY(read_quality(reader, from, to, report, options));
-  for (std::size_t count = 0; const QualityRow& row : rows) {
-    is_arrow ? tables::add_quality_row(stream.rows, row, !report.by.empty()) : printer.add(row);
-    if (++count % quality_rows_at_once == 0)
-      TRY(is_arrow ? stream.flush_if_full() : write(printer.rows.take_ready()));
-  }
-  return is_arrow ? stream.finish() : write(printer.rows.take());
 }
 
 EachRejected only_late(EachRejected each) {

@@ -1,7 +1,7 @@
 // Reads an answer and writes it out, in the same bytes for a command and for HTTP.
 #pragma once
 
-#include "freezeframe/data_quality.h"
+#include "freezeframe/reader.h"
 #include "text/cells.h"
 
 namespace freezeframe {
@@ -30,7 +30,6 @@ struct AnswerOutput {
 
   Result<> ranking(Instant from, Instant to, const std::string& condition) const;
   Result<> gaps(const Gaps& found) const;
-  Result<> quality(Instant from, Instant to, const QualityOptions& report) const;
 };
 
 using EachRejected = std::function<Result<>(const Records&, std::span<const Verdict>)>;

@@ -11,7 +11,6 @@
 #include "frontend/pairing_notice.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
-#include "frontend/successor_notice.h"
 
 namespace freezeframe {
 namespace {
@@ -32,8 +31,6 @@ void add_common(std::vector<Notice>& notices, Reader& reader, std::span<const In
   const ReadOptions sources = sources_of(reader, instants.back(), options, conditions);
   const DoubtNotice doubt = find_doubt_notice(reader, instants, sources);
   add(notices, "in_doubt", doubt.text(), doubt.sensors);
-  const std::vector<std::string> succeeded = find_succeeded(reader, instants.back(), options);
-  add(notices, "successor", successor_notice(succeeded, caller), succeeded);
   const PairingNotice pairing = find_pairing_notice(reader, instants, options, conditions);
   add(notices, "pairing", pairing.text(), pairing.sensors);
   const LateNotice late = find_late_notice(reader, instants, sources);
@@ -52,7 +49,6 @@ std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
         find_gap_notice(reader, from, to, sources_of(reader, to, own, conditions));
     add(notices, "start", find_start_notice(reader, from, own));
     add(notices, "gaps", gaps.text(), gaps.sensors);
-    seek_successors(reader, own, gaps, true);
     add_common(notices, reader, std::array{from, to}, own, conditions, caller);
     return notices;
   };
@@ -66,7 +62,6 @@ std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const R
   add(notices, "gaps", gaps.text(), gaps.sensors);
   const LostNotice lost = find_lost_notice(reader, picture, options);
   add(notices, "lost", lost.text(), lost.sensors);
-  seek_successors(reader, options, gaps, caller == Caller::command);
   add_common(notices, reader, {&picture.at, 1}, options, {}, caller);
   return notices;
 }

@@ -9,7 +9,7 @@
 namespace freezeframe {
 
 struct Notice {
-  std::string_view kind;  // Such as "start", "gaps", "in_doubt", "successor" or "late".
+  std::string_view kind;  // Such as "start", "gaps", "in_doubt", "pairing" or "late".
   std::string text;       // A sentence for people.
   // All that it is about. Empty if it names none, as when the check could not be made.
   std::vector<std::string> sensors;

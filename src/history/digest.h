@@ -1,5 +1,4 @@
-// A snapshot's digest: the sum of a 128-bit hash of each record. docs/stored-formats.md
-// defines it.
+// A snapshot's digest: the sum of a 128-bit hash of each record. docs/stored-formats.md defines it.
 #pragma once
 
 #include "wire/batch_view.h"

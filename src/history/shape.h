@@ -8,8 +8,7 @@
 
 namespace freezeframe {
 
-// docs/stored-formats.md has both. Each is also the version in such a block's table of
-// contents.
+// docs/stored-formats.md has both. Each is also the version in such a block's table of contents.
 enum class BlockFormat : std::uint8_t { first = 1, second };
 
 // Tests and the simulator shrink them, to reach every path with little data.

@@ -61,8 +61,6 @@ ChannelPlan with_quality_words(ChannelPlan plan) {
   return plan;
 }
 
-enum class Origin : bool { saved, late };
-
 // For windows [first, last) of a query.
 class Summarizer {
  public:
@@ -103,7 +101,7 @@ class Summarizer {
     const Instant after = std::max(from_, tree_.base().at());
     for (const BatchRef& batch : sources.batches) {
       if (!batch.stamps.meets(after, to_)) continue;
-      TRY(add_records(*TRY(reader.read_saved(batch, query_.sensors)), after, Origin::saved));
+      TRY(add_records(*TRY(reader.read_saved(batch, query_.sensors)), after));
     }
     return query_.revision ? add_late(LateLog(sources, tree_, reader)) : Result<>();
   }
@@ -121,7 +119,7 @@ class Summarizer {
         for (const RollupRow& row : rows) {
           if (!added || row.to <= start_ || row.from >= from_) continue;
           if (is_in_one_window(row) || children.empty()) {
-            added = add_rollup(sensor, row, Origin::saved);
+            added = add_rollup(sensor, row);
           } else if (auto& listed = deeper[row.to]; listed.empty() || listed.back() != sensor) {
             listed.push_back(sensor);
           }
@@ -160,8 +158,8 @@ class Summarizer {
     }
     std::vector<std::uint32_t> firsts;
     if (uses_rollups_) rows = firsts = TRY(rolled_up_.without_repeats(entries, rows));
-    if (rows.size() == entries.size()) return add_records(entries.records, after, Origin::late);
-    return add_records(entries.only(rows).records, after, Origin::late);
+    if (rows.size() == entries.size()) return add_records(entries.records, after);
+    return add_records(entries.only(rows).records, after);
   }
 
   bool is_unjudged(SensorId sensor) const {
@@ -189,8 +187,7 @@ class Summarizer {
           if (!children.empty() && !(is_whole && is_in_one_window(row.totals))) {
             deeper[row.file.to].push_back(sensor);
           } else if (!meets_a_lost_span(row.totals)) {
-            added =
-                is_whole ? add_rollup(sensor, row.totals, Origin::late) : cannot_split(sensor, row);
+            added = is_whole ? add_rollup(sensor, row.totals) : cannot_split(sensor, row);
           }
         }
       }
@@ -214,7 +211,7 @@ class Summarizer {
     });
   }
 
-  Result<> add_rollup(SensorId sensor, const RollupRow& row, Origin origin) {
+  Result<> add_rollup(SensorId sensor, const RollupRow& row) {
     if (meets_a_lost_span(row)) return {};
     if (!is_in_one_window(row)) {
       return fail(
@@ -225,14 +222,8 @@ class Summarizer {
           row.to.time_since_epoch().count());
     }
     Grid* grid = TRY(grid_of(sensor, *row.layout));
-    if (grid == nullptr) return {};
-    const std::uint32_t window = query_.window_of(row.to) - first_window_;
-    if (is_only_counted(origin)) {
-      grid->count_late(window, row);
-      return {};
-    }
-    if (row.from < tree_.base().rollups.whole_from) grid->note_old_rollup(row);
-    if (grid->add(window, row)) return {};
+    if (grid != nullptr && row.from < tree_.base().rollups.whole_from) grid->note_old_rollup(row);
+    if (grid == nullptr || grid->add(query_.window_of(row.to) - first_window_, row)) return {};
     return fail(ErrorCode::expired,
                 "only rollups are kept there, and they have no mean for an angle of sensor {} that "
                 "is an integer or passes a full turn. Select its other channels, or give --counts "
@@ -262,11 +253,10 @@ class Summarizer {
                     });
   }
 
-  Result<> add_records(const Records& records, Instant after, Origin origin) {
+  Result<> add_records(const Records& records, Instant after) {
     Result<> result;
     for_each_stretch(records, [&](std::size_t first, std::size_t last) {
-      if (result && wants(records.sensor[first]))
-        result = add_stretch(records, first, last, after, origin);
+      if (result && wants(records.sensor[first])) result = add_stretch(records, first, last, after);
     });
     return result;
   }
@@ -278,9 +268,6 @@ class Summarizer {
     if (ceiling_) answer.next = grids_.rbegin()->first;
     return answer;
   }
-
-  bool counts() const { return !query_.steps.empty(); }
-  bool is_only_counted(Origin origin) const { return counts() && origin == Origin::late; }
 
   bool wants(SensorId sensor) const {
     return (!query_.after || sensor > *query_.after) && (!ceiling_ || sensor < *ceiling_) &&
@@ -300,9 +287,7 @@ class Summarizer {
         return fail(ErrorCode::usage, "a sensor of {} channels can have at most {} points",
                     picks.size(), summary_cells_max / std::max<std::size_t>(picks.size(), 1));
       }
-      grids_.try_emplace(
-          sensor, layout, picks, windows_,
-          counts() ? std::optional(step_max_for(query_.steps, sensor)) : std::nullopt);
+      grids_.try_emplace(sensor, layout, picks, windows_);
       for (cells_ += cells_for(picks); cells_ > page_cells_max && grids_.size() > 1;) {
         ceiling_ = grids_.rbegin()->first;
         cells_ -= cells_for(grids_.extract(*ceiling_).mapped().picks());
@@ -314,8 +299,7 @@ class Summarizer {
     return &grid;
   }
 
-  Result<> add_stretch(const Records& records, std::size_t first, std::size_t last, Instant after,
-                       Origin origin) {
+  Result<> add_stretch(const Records& records, std::size_t first, std::size_t last, Instant after) {
     while (first < last && wants(records.sensor[first])) {
       std::size_t end = first + 1;
       if (const Instant stamp = records.stamp[first]; stamp > after && stamp <= to_) {
@@ -324,9 +308,7 @@ class Summarizer {
         const Instant stop = query_.edge(window + 1);
         while (end < last && records.stamp[end] > start && records.stamp[end] <= stop) ++end;
         Grid* grid = TRY(grid_of(records.sensor[first], *records[first].layout));
-        if (grid == nullptr) break;
-        is_only_counted(origin) ? grid->count_late(window - first_window_, records, first, end)
-                                : grid->add(window - first_window_, records, first, end);
+        if (grid != nullptr) grid->add(window - first_window_, records, first, end);
       }
       first = end;
     }
@@ -370,7 +352,7 @@ class Summarizer {
   }
 
   bool can_use(const SensorTotals& totals, TimeSpan stamps) const {
-    return is_in_one_window(stamps) && (!counts() || (totals.counts && totals.coverage)) &&
+    return is_in_one_window(stamps) &&
            tells_enough(totals, run_for(query_.channels, totals.sensor));
   }
 
@@ -428,8 +410,6 @@ class Summarizer {
     totals.layout = *view.layout;
     totals.strip = view.strip;
     totals.bad = view.bad;
-    totals.coverage = view.coverage;
-    totals.counts = view.counts;
     if (!is_in_one_window(stamps)) return {};
     totals.channels.resize(view.channels.size());
     const std::vector<PickedChannel>& picks = run_for(query_.channels, view.sensor).picks;

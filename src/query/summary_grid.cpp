@@ -57,14 +57,12 @@ bool tells_enough(const SensorTotals& totals, const ChannelRun& run) {
          });
 }
 
-SummaryGrid::SummaryGrid(Layout stored, std::vector<PickedChannel> picks, std::uint32_t windows,
-                         std::optional<Duration> step_max)
+SummaryGrid::SummaryGrid(Layout stored, std::vector<PickedChannel> picks, std::uint32_t windows)
     : layout_(std::move(stored)),
       picks_(std::move(picks)),
       used_(windows),
       bad_(windows),
       cells_(windows * picks_.size()) {
-  if (step_max) counter_.emplace(windows, *step_max);
   for (const Field& field : layout_) offsets_.push_back(offsets_.back() + field.size);
   const auto is_word = [this](std::size_t channel) {
     return channel < layout_.size() && layout_[channel].type == ChannelType::uint16;
@@ -120,7 +118,6 @@ template <class Table>
 void SummaryGrid::add_rows(std::uint32_t window, const Table& records, std::size_t from,
                            std::size_t to) {
   used_[window] = true;
-  if (counter_) counter_->add(window, records, from, to);
   const std::size_t start = window * picks_.size();
   const std::size_t bad = for_each_good_stretch(records, from, to, [&](auto first, auto last) {
     for (std::size_t i = 0; i < picks_.size(); ++i) add_values(start + i, records, first, last);
@@ -144,7 +141,6 @@ void SummaryGrid::add(std::uint32_t window, const RunColumns& run, std::size_t f
 void SummaryGrid::add(std::uint32_t window, const SensorTotals& totals) {
   used_[window] = true;
   bad_[window] += *totals.bad;
-  if (counter_) counter_->add(window, totals);
   for (std::size_t place = window * picks_.size(); const PickedChannel& pick : picks_) {
     const Aggregate& own = totals.channels[pick.channel];
     cells_[place].merge(own);
@@ -177,7 +173,6 @@ bool SummaryGrid::add_rollup_cell(std::size_t place, const RollupCell& own) {
 bool SummaryGrid::add(std::uint32_t window, const RollupRow& rollup) {
   used_[window] = true;
   bad_[window] += rollup.bad;
-  if (counter_) counter_->add(window, rollup);
   for (std::size_t place = window * picks_.size(); const PickedChannel& pick : picks_) {
     if (!add_rollup_cell(place, rollup.cells[pick.channel])) return false;
     for (const auto& [words, part] : rollup.partly_bad) {
@@ -202,9 +197,7 @@ SensorSummary SummaryGrid::finish(SensorId sensor, std::uint32_t first_window) {
   SensorSummary summary{sensor};
   for (const PickedChannel& pick : picks_) summary.layout.push_back(layout_[pick.channel]);
   for (std::uint32_t window = 0; window < used_.size(); ++window) {
-    if (!used_[window]) continue;
-    summary.windows.push_back(first_window + window);
-    if (counter_) summary.counts.push_back(counter_->finish(window));
+    if (used_[window]) summary.windows.push_back(first_window + window);
   }
   const auto of_used_windows = [this](auto& all, std::size_t width) {
     std::size_t kept = 0;

@@ -1,7 +1,9 @@
 // One sensor's windows of a summary, to which records, totals and rollups are added.
 #pragma once
 
-#include "query/window_counter.h"
+#include "history/blocks/index.h"
+#include "history/upkeep/rollup_file.h"
+#include "wire/query.h"
 
 namespace freezeframe::storage {
 
@@ -10,9 +12,7 @@ bool tells_enough(const SensorTotals& totals, const ChannelRun& run);
 
 class SummaryGrid {
  public:
-  // With a `step_max`, it counts the records too.
-  SummaryGrid(Layout stored, std::vector<PickedChannel> picks, std::uint32_t windows,
-              std::optional<Duration> step_max = {});
+  SummaryGrid(Layout stored, std::vector<PickedChannel> picks, std::uint32_t windows);
 
   const Layout& layout() const { return layout_; }
   const std::vector<PickedChannel>& picks() const { return picks_; }
@@ -24,12 +24,6 @@ class SummaryGrid {
 
   // Returns false if it lacks the mean of an angle.
   bool add(std::uint32_t window, const RollupRow& rollup);
-
-  // Takes late records or their rollup, as `WindowCounter::add_late` does, and adds no value.
-  void count_late(std::uint32_t window, const auto&... late) {
-    used_[window] = true;
-    counter_->add_late(window, late...);
-  }
 
   // Call it for each rollup of 0.7.0 that is added.
   void note_old_rollup(const RollupRow& rollup);
@@ -58,7 +52,6 @@ class SummaryGrid {
   std::vector<IntegerBounds> integers_;
   std::vector<std::uint64_t> spared_;
   bool lacks_partly_bad_ = false;
-  std::optional<WindowCounter> counter_;
 };
 
 }  // namespace freezeframe::storage

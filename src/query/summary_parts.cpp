@@ -32,7 +32,6 @@ Result<> append_windows(SensorSummary& summary, SensorSummary& later) {
   append(summary.cells, later.cells);
   append(summary.integers, later.integers);
   append(summary.spared, later.spared);
-  append(summary.counts, later.counts);
   summary.lacks_partly_bad |= later.lacks_partly_bad;
   return {};
 }

@@ -5,9 +5,9 @@
 
 #include "base/fail.h"
 #include "base/glob.h"
-#include "directory/channel_tags.h"
 
 namespace freezeframe::reads {
+namespace {
 
 // The parts of a phasor, and a value and its quality, are renamed together.
 std::optional<std::string> name_by(const ChannelAlias& alias, const std::string& name) {
@@ -19,6 +19,8 @@ std::optional<std::string> name_by(const ChannelAlias& alias, const std::string&
     return alias.name + name.substr(dot);
   return matches(name) ? std::optional(alias.name) : std::nullopt;
 }
+
+}  // namespace
 
 Result<std::vector<Channel>> with_aliases(std::vector<Channel> channels,
                                           std::span<const ChannelAlias> aliases,
@@ -66,24 +68,6 @@ Result<> check_aliases(const Dataset& dataset, std::span<const SensorId> sensors
                 name, glob);
   }
   return {};
-}
-
-std::vector<Channel> with_alias_tags(const Schema& schema, std::span<const Tag> tags) {
-  std::vector<Channel> channels = schema.channels;
-  std::set<std::string_view> taken;
-  std::map<std::string_view, Channel*> unchanged;
-  for (std::size_t place = 0; place < channels.size(); ++place) {
-    const std::string& name = schema.channels[place].name;
-    taken.insert(name);
-    if (schema.stored_names.empty() || schema.stored_names[place] == name)
-      unchanged[name] = &channels[place];
-  }
-  for (const Tag& tag : tags) {
-    const auto channel = unchanged.extract(channel_of(tag));
-    if (channel && !tag.value.empty() && taken.insert(tag.value).second)
-      channel.mapped()->name = tag.value;
-  }
-  return channels;
 }
 
 Result<ChannelAlias> parse_alias(const std::string& text) {

@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "base/fail.h"
 #include "base/glob.h"
-#include "directory/channel_tags.h"
 #include "directory/origins.h"
 #include "reader/aliases.h"
 #include "reader/class_history.h"
@@ -62,24 +61,6 @@ void change_channels(Dataset& dataset, Chooser::Narrowed& narrowed, auto change)
   }
 }
 
-std::vector<Tag> tags_that(bool (*is_wanted)(const Tag&), const Sensor& sensor) {
-  std::vector<Tag> tags;
-  std::ranges::copy_if(sensor.tags, std::back_inserter(tags), is_wanted);
-  return tags;
-}
-
-// The tag is a stored alias. What matches both names says nothing.
-bool prefers_own_name(std::span<const std::string> mentioned, const Tag& tag) {
-  bool names_own = false;
-  for (const std::string& glob : mentioned) {
-    const bool own = name_by({"", glob}, std::string(channel_of(tag))).has_value();
-    const bool alias = name_by({"", glob}, tag.value).has_value();
-    if (alias && !own) return false;
-    names_own |= own && !alias;
-  }
-  return names_own;
-}
-
 std::vector<PickedChannel> picks_of(const Schema& schema, const std::vector<std::string>& globs) {
   const std::vector<Quality> qualities = qualities_of(schema);
   std::vector<PickedChannel> picks;
@@ -116,11 +97,7 @@ Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& 
   }
   TRY(check_filter(dataset, wanted.filter));
   std::vector<SensorId> ids = select(dataset, wanted);
-  if (wanted.kin == Kin::joined) {
-    ids = devices::with_all_kin(dataset, std::move(ids));
-  } else if (wanted.kin != Kin::none) {
-    ids = devices::with_kin(dataset, std::move(ids));
-  }
+  if (wanted.kin != Kin::none) ids = devices::with_kin(dataset, std::move(ids));
   if (!ids.empty() || wanted.filter.takes_all()) return ids;
   // Later names may only reword a refusal.
   for (const std::string& glob : wanted.filter.globs) {
@@ -170,8 +147,8 @@ Instant end_of_classes(const Dataset& dataset, Instant at) {
 }
 
 // Adds the sensors and the plan.
-Result<Choice> complete(Choice choice, const DatasetPtr& dataset, const Dataset& latest,
-                        const Wanted& wanted) {
+Result<Choice> complete(Choice choice, const Dataset& latest, const Wanted& wanted) {
+  const DatasetPtr dataset = choice.dataset;
   std::vector<std::string> unmatched = wanted.channels;
   const Schema* last = nullptr;
   bool has_any = false;
@@ -285,81 +262,27 @@ DatasetPtr Chooser::in_units(const DatasetPtr& view) {
   return in_units_.front().dataset;
 }
 
-DatasetPtr Chooser::with_tags(const DatasetPtr& latest, const DatasetPtr& labelled,
-                              std::deque<View>& kept, const TagsOf& tags_of, Retag change,
-                              const std::vector<std::string>& mentioned) {
-  const std::lock_guard lock(mutex_);
-  // A catalogue with no such tags stays as it is, whatever is mentioned.
-  const auto found = std::ranges::find_if(kept, [&](const View& each) {
-    return each.latest == labelled && (each.channels == mentioned || each.dataset == nullptr);
-  });
-  if (found != kept.end() && found->dataset == nullptr) return latest;
-  if (found != kept.end()) return found->dataset;
-  std::erase_if(tagged_schemas_, [](const auto& each) { return each.second.use_count() == 1; });
-  std::shared_ptr<Dataset> changed;
-  for (const Sensor& sensor : labelled->sensors) {
-    std::vector<Tag> tags = tags_of(sensor);
-    if (tags.empty()) continue;
-    if (!changed) changed = std::make_shared<Dataset>(*latest);
-    std::erase_if(tags, [&](const Tag& tag) { return prefers_own_name(mentioned, tag); });
-    if (tags.empty()) continue;
-    std::shared_ptr<const Schema>& schema = tagged_schemas_[{sensor.schema, tags}];
-    if (!schema) {
-      const std::vector<Channel> channels = change(*sensor.schema, tags);
-      schema = std::make_shared<const Schema>(
-          Schema{channels, sensor.schema->layout, stored_names_of(channels, *sensor.schema)});
-    }
-    changed->sensors.edit(raw(sensor.id)).schema = schema;
-  }
-  keep(kept, {.latest = labelled, .channels = mentioned, .dataset = changed});
-  return changed ? changed : latest;
-}
-
 DatasetPtr Chooser::with_angles(const DatasetPtr& latest, Instant at) {
-  return with_tags(
-      latest, view(latest, at), angled_,
-      [](const Sensor& sensor) { return tags_that(is_angle_tag, sensor); },
-      [](const Schema& schema, auto tags) { return with_angle_tags(schema.channels, tags); });
-}
-
-DatasetPtr Chooser::with_stored_aliases(const DatasetPtr& latest, Instant at,
-                                        const Wanted& wanted) {
-  const bool inherits = wanted.kin == Kin::joined;
   const DatasetPtr labelled = view(latest, at);
-  const auto firsts = inherits ? joined(labelled).firsts : nullptr;
-  std::map<SensorId, std::vector<Tag>> of_devices;  // Those of the latest sensor come first.
-  const auto tags_of = [&](const Sensor& sensor) {
-    std::vector<Tag> tags = tags_that(is_alias_tag, sensor);
-    if (!firsts || !firsts->contains(sensor.id)) return tags;
-    std::vector<Tag>& earlier = of_devices[firsts->at(sensor.id)];
-    keep_channel_tags(tags, earlier);
-    return earlier = tags;
-  };
-  return with_tags(latest, labelled, inherits ? inherited_ : noted_, std::cref(tags_of),
-                   with_alias_tags, wanted.mentioned);
-}
-
-DatasetPtr Chooser::with_channels(const DatasetPtr& stored, Instant at, const Wanted& wanted) {
-  const DatasetPtr named = with_aliases(with_angles(stored, at), wanted.aliases);
-  return wanted.own_names ? named : with_stored_aliases(named, at, wanted);
-}
-
-DatasetPtr Chooser::view(const DatasetPtr& stored, Instant at, const Wanted& wanted,
-                         const std::vector<std::string>& channels) {
-  const DatasetPtr apart = view(with_channels(stored, at, wanted), at, channels);
-  return wanted.kin == Kin::joined ? joined(apart).dataset : apart;
-}
-
-Chooser::Joined Chooser::joined(const DatasetPtr& view) {
   const std::lock_guard lock(mutex_);
-  const auto kept = std::ranges::find(joined_, view, &View::latest);
-  if (kept != joined_.end()) return {kept->dataset, kept->firsts};
-  const auto firsts = std::make_shared<const Firsts>(devices::first_kin_in(*view));
-  const auto dataset = std::make_shared<Dataset>(*view);
-  for (const auto& [sensor, first] : *firsts)
-    dataset->sensors.edit(raw(sensor)).name = view->find(first)->name;
-  keep(joined_, {.latest = view, .dataset = dataset, .firsts = firsts});
-  return {dataset, firsts};
+  const auto kept = std::ranges::find(angled_, labelled, &View::latest);
+  if (kept != angled_.end()) return kept->dataset;
+  std::erase_if(angled_schemas_, [](const auto& each) { return each.second.use_count() == 1; });
+  std::shared_ptr<Dataset> angled;
+  for (const Sensor& sensor : labelled->sensors) {
+    std::vector<Tag> tags;
+    std::ranges::copy_if(sensor.tags, std::back_inserter(tags), is_angle_tag);
+    if (tags.empty()) continue;
+    std::shared_ptr<const Schema>& schema = angled_schemas_[{sensor.schema, tags}];
+    if (!schema) {
+      schema = std::make_shared<const Schema>(
+          Schema{with_angle_tags(sensor.schema->channels, tags), sensor.schema->layout});
+    }
+    if (!angled) angled = std::make_shared<Dataset>(*latest);
+    angled->sensors.edit(raw(sensor.id)).schema = schema;
+  }
+  keep(angled_, {.latest = labelled, .dataset = angled ? angled : latest});
+  return angled_.front().dataset;
 }
 
 DatasetPtr Chooser::with_aliases(const DatasetPtr& latest,
@@ -392,15 +315,12 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wa
   std::vector<std::string> globs = wanted.channels;
   for (const ChannelAlias& alias : wanted.aliases) globs.push_back(alias.glob);
   TRY(check_patterns(globs));
-  const DatasetPtr latest = with_channels(stored, names_of(at, wanted), wanted);
+  const DatasetPtr latest = with_aliases(with_angles(stored, names_of(at, wanted)), wanted.aliases);
   const DatasetPtr dataset = view(latest, names_of(at, wanted));
-  const bool joins = wanted.kin == Kin::joined;
-  const Joined whole = joins ? joined(dataset) : Joined{dataset};
-  DatasetPtr narrowed = view(latest, names_of(at, wanted), wanted.channels);
-  if (joins) narrowed = joined(narrowed).dataset;
+  const DatasetPtr narrowed = view(latest, names_of(at, wanted), wanted.channels);
   std::unique_lock lock(mutex_);
   for (const Chosen& kept : chosen_) {
-    if (kept.choice->dataset == whole.dataset && kept.wanted == wanted) return kept.choice;
+    if (kept.choice->dataset == dataset && kept.wanted == wanted) return kept.choice;
   }
   lock.unlock();
   if (on_wish) {
@@ -414,12 +334,11 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wa
     // A read by ids may be for a few of the sensors of another, which has matched them all.
     if (!fit && !(wanted.ids && fit.error().code == ErrorCode::not_found)) return fail(fit.error());
   }
-  const Choice begun{.dataset = whole.dataset,
+  const Choice begun{.dataset = dataset,
                      .narrowed = narrowed,
                      .shown = wanted.counts ? narrowed : in_units(narrowed),
-                     .unrecorded = wanted.unrecorded,
-                     .firsts = joins ? *whole.firsts : Firsts()};
-  auto choice = std::make_shared<const Choice>(TRY(complete(begun, dataset, *latest, wanted)));
+                     .unrecorded = wanted.unrecorded};
+  auto choice = std::make_shared<const Choice>(TRY(complete(begun, *latest, wanted)));
   lock.lock();
   keep(chosen_, {wanted, choice});
   return choice;

@@ -15,12 +15,8 @@ namespace freezeframe::reads {
 using DatasetPtr = std::shared_ptr<const Dataset>;
 
 // Whether the other sensors of each device count as selected or named too. One that is not
-// registered yet may be in any group, so `all` waits for every group. `joined` is `all`
-// with the retired ones too, and each is shown under the name of its device's first.
-enum class Kin : std::uint8_t { none, registered, all, joined };
-
-// For each sensor of a device that has had several, the first of those.
-using Firsts = std::map<SensorId, SensorId>;
+// registered yet may be in any group, so `all` waits for every group.
+enum class Kin : std::uint8_t { none, registered, all };
 
 // What a caller asked for, in the terms of ReadOptions.
 struct Wanted {
@@ -43,10 +39,6 @@ struct Wanted {
   Unrecorded unrecorded;
   Kin kin = Kin::none;
   std::optional<Instant> classes_at;
-  bool own_names = false;
-  // The names and globs by which it may refer to channels. One that it refers to by its own name
-  // keeps that, so that storing an alias takes no channel from a read that is already in use.
-  std::vector<std::string> mentioned;
   bool operator==(const Wanted&) const = default;
 };
 
@@ -65,7 +57,6 @@ struct Choice {
   ChannelPlan plan;               // Those channels, and which of them are angles.
   DatasetPtr shown;               // As `narrowed`, but with the channels as the caller gets them.
   Unrecorded unrecorded;          // As in a Wanted.
-  Firsts firsts;                  // Empty unless devices are joined.
 };
 using ChoicePtr = std::shared_ptr<const Choice>;
 
@@ -98,16 +89,11 @@ class Chooser {
   DatasetPtr view(const DatasetPtr& latest, Instant at,
                   const std::vector<std::string>& channels = {});
 
-  // Likewise, with the channels' names and units as such a read of that instant has them.
-  DatasetPtr view(const DatasetPtr& stored, Instant at, const Wanted& wanted,
-                  const std::vector<std::string>& channels);
+  // With the units that the tags of that instant give to channels (wire/angle_setting.h).
+  DatasetPtr with_angles(const DatasetPtr& latest, Instant at);
 
-  // That view, with each device's sensors under the name of its first.
-  struct Joined {
-    DatasetPtr dataset;
-    std::shared_ptr<const Firsts> firsts;
-  };
-  Joined joined(const DatasetPtr& view);
+  // A sensor for which they are in doubt keeps its own names, and `choose` refuses to select it.
+  DatasetPtr with_aliases(const DatasetPtr& latest, const std::vector<ChannelAlias>& aliases);
 
   // That view, with its scaled channels in their units.
   DatasetPtr in_units(const DatasetPtr& view);
@@ -120,26 +106,6 @@ class Chooser {
   std::function<void(const directory::Wish&)> on_wish;
 
  private:
-  // Its labels are still the latest.
-  DatasetPtr with_channels(const DatasetPtr& stored, Instant at, const Wanted& wanted);
-
-  // With the units that the tags of that instant give to channels (wire/angle_setting.h).
-  DatasetPtr with_angles(const DatasetPtr& latest, Instant at);
-
-  // A sensor for which they are in doubt keeps its own names, and `choose` refuses to select it.
-  DatasetPtr with_aliases(const DatasetPtr& latest, const std::vector<ChannelAlias>& aliases);
-
-  // With those that the tags of that instant give. If devices are joined, a channel that has none
-  // takes that of the same channel in an earlier sensor of its device.
-  DatasetPtr with_stored_aliases(const DatasetPtr& latest, Instant at, const Wanted& wanted);
-
-  struct View;
-  using TagsOf = std::function<std::vector<Tag>(const Sensor&)>;
-  using Retag = std::vector<Channel> (*)(const Schema&, std::span<const Tag>);
-  DatasetPtr with_tags(const DatasetPtr& latest, const DatasetPtr& labelled, std::deque<View>& kept,
-                       const TagsOf& tags_of, Retag change,
-                       const std::vector<std::string>& mentioned = {});
-
   struct View {
     DatasetPtr latest;
     Instant from;  // It is right for the instants in (from, to].
@@ -148,7 +114,6 @@ class Chooser {
     DatasetPtr dataset;
     Narrowed narrowed;
     std::vector<ChannelAlias> aliases;
-    std::shared_ptr<const Firsts> firsts;
   };
   struct Chosen {
     Wanted wanted;
@@ -159,15 +124,11 @@ class Chooser {
   std::deque<View> views_;
   std::deque<View> in_units_;  // The `latest` of each is the view that it was made from.
   std::deque<View> aliased_;
-  // These are as `in_units_`.
-  std::deque<View> angled_;
-  std::deque<View> noted_;
-  std::deque<View> inherited_;
-  std::deque<View> joined_;
+  std::deque<View> angled_;  // As `in_units_`.
   // By the stored schema and its sensor's settings, so that printers still know each.
   std::map<std::pair<std::shared_ptr<const Schema>, std::vector<Tag>>,
            std::shared_ptr<const Schema>>
-      tagged_schemas_;
+      angled_schemas_;
   std::deque<Chosen> chosen_;
 };
 

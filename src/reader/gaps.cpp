@@ -12,6 +12,12 @@
 namespace freezeframe::reads {
 namespace {
 
+// A report is missed once it is half a period overdue, which is also when a picture says `stale`.
+Duration step_max_of(const Sensor& sensor) {
+  const double nanos = 1.5e9 / sensor.timing.rate;
+  return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
+}
+
 std::vector<Paced> paces_of(const Sensor& sensor) {
   return sensor.timing.rate > 0 ? paces_in(sensor.tags) : std::vector<Paced>();
 }
@@ -21,15 +27,6 @@ template <class Item>
 std::span<const Item> those_of(SensorId sensor, const std::vector<Item>& items) {
   return {std::ranges::lower_bound(items, sensor, {}, &Item::sensor),
           std::ranges::upper_bound(items, sensor, {}, &Item::sensor)};
-}
-
-// The stretches are those of a device's sensors. Leaves them in order, and none within another.
-void interleave(std::vector<Stretch>& stretches) {
-  std::ranges::sort(stretches, {}, &Stretch::first);
-  Instant reached = Instant::min();
-  std::erase_if(stretches, [&](const Stretch& each) {
-    return each.last <= std::exchange(reached, std::max(reached, each.last));
-  });
 }
 
 auto place_of(const Gap& gap) { return std::pair(gap.sensor, gap.from); }
@@ -60,16 +57,6 @@ std::vector<Silence> joined(std::vector<Silence> silences) {
 
 }  // namespace
 
-// A report is missed once it is half a period overdue, which is also when a picture says `stale`.
-Duration step_max_of(const Sensor& sensor) {
-  const double nanos = 1.5e9 / sensor.timing.rate;
-  return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
-}
-
-void extend(StepPlan& plan, StepRun run) {
-  if (plan.empty() || plan.back().step_max != run.step_max) plan.push_back(run);
-}
-
 GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from,
                      Instant to, std::vector<std::string> classes)
     : dataset_(dataset),
@@ -81,7 +68,8 @@ GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Inst
     for (const Paced& pace : paces_of(*dataset.find(sensor))) {
       if (pace.from <= to && pace.to >= from) step_max = std::min(step_max, pace.step_max);
     }
-    extend(query_.steps, {sensor, step_max});
+    if (query_.steps.empty() || query_.steps.back().step_max != step_max)
+      query_.steps.push_back({.first = sensor, .step_max = step_max});
   }
   query_.sensors = std::move(sensors);
   find_retirements();
@@ -166,17 +154,14 @@ Instant GapFinder::left_classes_at(SensorId sensor, Instant stamp) const {
   return end_of_time;
 }
 
-// The stretches are those of that sensor, and of any others of its device.
-void GapFinder::add_missed(SensorId id, std::span<const Stretch> stretches, Instant end,
+void GapFinder::add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
                            std::vector<Gap>& gaps) const {
+  const std::vector<Paced> paces = paces_of(sensor);
   const Instant from = query_.from;
   const Instant to = query_.to;
   const Instant first = stretches.empty() ? to : std::min(stretches.front().first, to);
-  if (first - from > step_max_of(*dataset_.find(id))) gaps.push_back({id, from, first, 0, false});
-  std::vector<Paced> paces;
+  if (first - from > step_max_of(sensor)) gaps.push_back({sensor.id, from, first, 0, false});
   for (auto stretch = stretches.begin(); stretch != stretches.end(); ++stretch) {
-    const Sensor& sensor = *dataset_.find(stretch->sensor);
-    if (stretch == stretches.begin() || stretch[-1].sensor != sensor.id) paces = paces_of(sensor);
     const auto pace = std::ranges::find_if(paces, [&](const Paced& each) {
       return each.from <= stretch->last && stretch->last < each.to;
     });
@@ -244,23 +229,12 @@ std::vector<Silence> GapFinder::silences(Instant from, Instant to, Silence::Kind
   return found;
 }
 
-std::vector<Gap> GapFinder::finish(Instant end, std::vector<Silence> silences,
-                                   const std::map<SensorId, SensorId>& firsts) {
+std::vector<Gap> GapFinder::finish(Instant end, std::vector<Silence> silences) {
   std::vector<Gap> gaps;
   const std::vector<Stretch> all = stretches_.take();
-  std::map<SensorId, std::pair<SensorId, std::vector<Stretch>>> devices;
   for (const SensorId id : *query_.sensors) {
-    if (step_max_of(*dataset_.find(id)) == any_step) continue;
-    if (const auto first = firsts.find(id); first != firsts.end()) {
-      auto& device = devices.try_emplace(first->second, id, std::vector<Stretch>()).first->second;
-      std::ranges::copy(those_of(id, all), std::back_inserter(device.second));
-    } else {
-      add_missed(id, those_of(id, all), end, gaps);
-    }
-  }
-  for (auto& [first, device] : devices) {
-    interleave(device.second);
-    add_missed(device.first, device.second, end, gaps);
+    const Sensor& sensor = *dataset_.find(id);
+    if (step_max_of(sensor) != any_step) add_missed(sensor, those_of(id, all), end, gaps);
   }
   for (const Silence& silence : joined(std::move(silences))) {
     for (const Hold& part : in_service(silence.sensor, {silence.from, silence.to})) {

@@ -12,12 +12,6 @@ namespace freezeframe::reads {
 // A list longer than this is refused: 130 MB.
 constexpr std::size_t gaps_max = 1 << 22;
 
-// Two of its records that are further apart have a gap between them.
-Duration step_max_of(const Sensor& sensor);
-
-// Adds a run for this sensor, unless the last one has the same step.
-void extend(StepPlan& plan, StepRun run);
-
 // A time in which a sensor with no rate had no gateway, as its group remembers it. It is not cut to
 // any span. It begins at the gateway's last seal, which the sensor's records can be far ahead of.
 struct Silence {
@@ -71,13 +65,11 @@ class GapFinder {
   std::vector<Silence> silences(Instant from, Instant to,
                                 Silence::Kind kind = Silence::Kind::of_a_gateway);
 
-  // By sensor, then by time. No gap is open past `end`, where an archive's records end. Sensors
-  // that have the same one of `firsts` fill each other's gaps.
+  // By sensor, then by time. No gap is open past `end`, where an archive's records end.
   //
   // The time before a sensor's first record is among them, as not `final`: it is a gap only if it
   // turns out to have late records.
-  std::vector<Gap> finish(Instant end, std::vector<Silence> silences,
-                          const std::map<SensorId, SensorId>& firsts = {});
+  std::vector<Gap> finish(Instant end, std::vector<Silence> silences);
 
  private:
   struct Absent {
@@ -90,7 +82,7 @@ class GapFinder {
   std::vector<Hold> in_service(SensorId sensor, Hold span) const;
   Instant left_classes_at(SensorId sensor, Instant stamp) const;
   void add_absent(const Sensor& sensor, const Absent& absent, std::vector<Silence>& silences) const;
-  void add_missed(SensorId id, std::span<const Stretch> stretches, Instant end,
+  void add_missed(const Sensor& sensor, std::span<const Stretch> stretches, Instant end,
                   std::vector<Gap>& gaps) const;
 
   const Dataset& dataset_;

@@ -147,8 +147,7 @@ void Matcher::ask_groups(const MatchPtr& match) {
       match->asked->insert(std::ranges::upper_bound(*match->asked, sensor->id), sensor->id);
   }
   if (wanted.kin != Kin::none && match->asked && devices::may_get_kin(*view, *match->asked))
-    match->asked =
-        wanted.kin == Kin::registered ? devices::with_kin(*view, *match->asked) : Selection();
+    match->asked = wanted.kin == Kin::all ? Selection() : devices::with_kin(*view, *match->asked);
   const PictureQuery query{
       .at = match->at, .sensors = match->asked, .last_only = true, .revision = match->revision};
   gatherer_.gather(query, match->terms, [this, match](const Result<Parts>& parts) {

@@ -54,7 +54,6 @@ class SummaryPage {
   static bool is_sound(const SensorSummary& summary) {
     return summary.cells.size() == summary.windows.size() * summary.layout.size() &&
            summary.bad.size() == summary.windows.size() &&
-           (summary.counts.empty() || summary.counts.size() == summary.windows.size()) &&
            (summary.spared.empty() || summary.spared.size() == summary.cells.size()) &&
            (summary.integers.empty() || summary.integers.size() == summary.cells.size());
   }
@@ -168,13 +167,11 @@ SensorSummary join(const SensorSummary& a, const SensorSummary& b) {
   both.bad.resize(both.windows.size());
   both.spared.resize(both.cells.size());
   if (!a.integers.empty() && !b.integers.empty()) both.integers.resize(both.cells.size());
-  if (!a.counts.empty() && !b.counts.empty()) both.counts.resize(both.windows.size());
   for (const SensorSummary* share : {&a, &b}) {
     for (std::size_t own = 0; own < share->windows.size(); ++own) {
       const std::size_t window =
           std::ranges::lower_bound(both.windows, share->windows[own]) - both.windows.begin();
       both.bad.at(window) += share->bad[own];
-      if (!both.counts.empty()) both.counts[window].merge(share->counts[own]);
       for (std::size_t channel = 0; channel < channels; ++channel) {
         const std::size_t from = own * channels + channel;
         const std::size_t to = window * channels + channel;
@@ -241,9 +238,10 @@ Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,
   return result;
 }
 
-Result<> merge_summaries(Parts parts, const AskPage& ask,
-                         const std::function<Result<>(SensorSummary&)>& each) {
+Result<> merge_summaries(Parts parts, const Choice& choice, const AskPage& ask,
+                         const std::function<Result<>(const Summary&)>& each) {
   if (parts.empty()) return {};
+  const SummaryQuery query = std::get<SummaryQuery>(parts.front().question.query);
   std::deque<SummaryFeed> feeds;
   for (Part& part : parts)
     TRY(feeds.emplace_back(part.question, ask).start(std::move(part.answer)));
@@ -264,7 +262,7 @@ Result<> merge_summaries(Parts parts, const AskPage& ask,
         return fail(ErrorCode::failed, "sensor {} has two sets of channels", raw(whole.sensor));
       whole = join(whole, *other->head());
     }
-    TRY(each(whole));
+    TRY(each(TRY(present(whole, query, choice))));
     for (SummaryFeed* feed : least) TRY(feed->pop());
   }
 }

@@ -12,8 +12,8 @@ using AwaitPage = std::function<Result<Answer>()>;
 using AskPage = std::function<AwaitPage(const Question&, NodeId first_choice)>;
 
 // `parts` has each group's first page, and `ask` gets further ones, side by side.
-Result<> merge_summaries(Parts parts, const AskPage& ask,
-                         const std::function<Result<>(SensorSummary&)>& each);
+Result<> merge_summaries(Parts parts, const Choice& choice, const AskPage& ask,
+                         const std::function<Result<>(const Summary&)>& each);
 
 // One sensor's cells as the caller gets them.
 Result<Summary> present(const SensorSummary& summary, const SummaryQuery& query,

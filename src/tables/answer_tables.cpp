@@ -2,7 +2,6 @@
 
 #include "base/bytes.h"
 #include "text/channel_columns.h"
-#include "text/quality_printer.h"
 
 namespace freezeframe::tables {
 
@@ -73,34 +72,6 @@ void add_rows(Rows& rows, const Gaps& gaps) {
     gaps.counts_late ? add_row(rows, name, gap.from, gap.to, gap.late_records)
                      : add_row(rows, name, gap.from, gap.to);
   }
-}
-
-std::vector<ColumnSpec> quality_columns(const std::string& by) {
-  using enum ColumnType;
-  std::vector<ColumnSpec> columns{{subject_heading(by), text},
-                                  {"from", instant},
-                                  {"to", instant},
-                                  {"good_percent", float64},
-                                  nullable({"expected", int64}),
-                                  {"received", int64},
-                                  nullable({"late", int64}),
-                                  nullable({"missing", int64}),
-                                  {"bad", int64},
-                                  nullable({"unlocked", int64}),
-                                  nullable({"longest_gap", float64}),
-                                  {"flat", text}};
-  if (!by.empty()) columns.insert(columns.begin() + 1, {"sensors", int64});
-  return columns;
-}
-
-void add_quality_row(Rows& rows, const QualityRow& row, bool is_by_tag) {
-  std::optional<double> gap;
-  if (row.longest_gap) gap = std::chrono::duration<double>(*row.longest_gap).count();
-  const auto add = [&](const auto&... sensors) {
-    add_row(rows, row.name, sensors..., row.from, row.to, row.good_percent, row.expected,
-            row.received, row.late, row.missing, row.bad, row.unlocked, gap, flat_text(row));
-  };
-  is_by_tag ? add(std::uint64_t{row.sensors}) : add();
 }
 
 std::vector<ColumnSpec> ranking_columns() {

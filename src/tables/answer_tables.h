@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "freezeframe/data_quality.h"
 #include "freezeframe/ranking.h"
 #include "tables/columns.h"
 
@@ -39,10 +38,6 @@ void add_rows(Rows& rows, std::span<const Event> events);
 
 std::vector<ColumnSpec> gap_columns(bool counts_late);
 void add_rows(Rows& rows, const Gaps& gaps);
-
-// `by` is as in QualityOptions.
-std::vector<ColumnSpec> quality_columns(const std::string& by);
-void add_quality_row(Rows& rows, const QualityRow& row, bool is_by_tag);
 
 std::vector<ColumnSpec> ranking_columns();
 void add_rows(Rows& rows, const std::vector<Deviation>& ranking);

@@ -38,7 +38,6 @@ class RowsWork : public reads::WindowWork {
         takes_implied(read.takes_implied),
         rows(specs.size()),
         reads_(ReaderInside::of(read.reader)),
-        to_(read.to),
         options_(read.options),
         table_(table) {}
 
@@ -59,7 +58,7 @@ class RowsWork : public reads::WindowWork {
   Result<> add_runs(const ScanWindow& window) {
     TRY(decoder_.decode_runs(window, [this](reads::DecodedRun& run) -> Result<> {
       if (!options_.counts && reads::has_counts(*run.layout)) {
-        if (!stored_) stored_ = reads_.view(reads_.dataset(), to_, options_);
+        if (!stored_) stored_ = reads_.view(reads_.dataset(), Instant::max(), options_);
         TRY(units_.convert(run, *stored_));
       }
       return table_.append(run, rows);
@@ -71,14 +70,13 @@ class RowsWork : public reads::WindowWork {
   Result<> add_pages(const ScanWindow& window) {
     const std::span<const reads::RecordPage> pages = TRY(decoder_.pages_of(window));
     for (const reads::RecordPage& page : pages) {
-      TRY(reads_.show(page.records, to_, options_,
+      TRY(reads_.show(page.records, options_,
                       [this](const Records& shown) { return table_.append({shown}, rows); }));
     }
     return {};
   }
 
   DatasetReads& reads_;
-  const Instant to_;
   const ReadOptions& options_;
   const RecordTable& table_;
   reads::WindowDecoder decoder_;

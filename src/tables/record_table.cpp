@@ -1,6 +1,5 @@
 #include "tables/record_table.h"
 
-#include "directory/origins.h"
 #include "reader/choice.h"
 #include "reader/window_decoder.h"
 #include "tables/value_columns.h"
@@ -53,11 +52,6 @@ RecordTable::RecordTable(const CatalogView& catalog, RecordKind kind, bool is_lo
   };
   std::map<const Schema*, std::uint32_t, decltype(by_channels)> shapes(by_channels);
   const Schema* last = nullptr;
-  // After a rename, two may bear one name; and so may those of a device that is followed.
-  const bool may_share_names =
-      !dataset_->label_changes.empty() || std::ranges::any_of(catalog.sensors, [this](SensorId id) {
-        return std::ranges::count(dataset_->find(id)->tags, devices::follows_tag, &Tag::key) > 0;
-      });
   Place place;
   for (const SensorId id : catalog.sensors) {
     const Sensor& sensor = *dataset_->find(id);
@@ -65,11 +59,11 @@ RecordTable::RecordTable(const CatalogView& catalog, RecordKind kind, bool is_lo
       place.shape = shapes.try_emplace(last, shapes_.size()).first->second;
       if (place.shape == shapes_.size()) shapes_.push_back(sensor.schema);
     }
-    if (!may_share_names) {
+    if (dataset_->label_changes.empty()) {
       place.label = names.labels.size();
       names.labels.push_back(sensor.name);
     } else {
-      place.label = distinct.place_of(sensor.name);
+      place.label = distinct.place_of(sensor.name);  // After a rename, two may bear one name.
     }
     places_[raw(id)] = place;
   }

@@ -1,5 +1,4 @@
-// Prints pictures, ranges and the late log, as a table, CSV or JSON. docs/reading.md has
-// examples.
+// Prints pictures, ranges and the late log, as a table, CSV or JSON. docs/reading.md has examples.
 #pragma once
 
 #include "base/id_table.h"

@@ -45,11 +45,10 @@ Result<> serve_sensors(Call& call) {
   TRY(call.query.finish());
 
   const std::shared_ptr<Reader> reader = TRY(call.reader_of(name, classes));
-  std::shared_ptr<const Dataset> dataset =
-      TRY(reader->catalog_now({.counts = true, .own_names = true})).dataset;
+  std::shared_ptr<const Dataset> dataset = TRY(reader->catalog_now({.counts = true})).dataset;
   const std::vector<SensorId> all = TRY(select_for(call, *dataset, filter, classes));
   if (!derive.empty()) {
-    ReadOptions options{.sensors = all, .derive = derive, .own_names = true};
+    ReadOptions options{.sensors = all, .derive = derive};
     if (call.guest) options.referable = call.guest->sensors_in(*dataset);
     dataset = TRY(reader->catalog_now(options)).dataset;
   }

@@ -48,8 +48,6 @@ Result<> serve_export(Call& call) {
   const unsigned line_frequency = TRY(call.query.take_number("line_frequency")).value_or(0);
   if (call.query.has("allow_lost"))
     return fail(ErrorCode::usage, "an export is whole, so it takes no `allow_lost`");
-  if (call.query.has("follow_devices"))
-    return fail(ErrorCode::usage, "an export has files for each sensor, so it follows no device");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   const Allowance::Share turn = TRY(call.site.exports_in_progress.take(call.response.guest_name));
   const Files files = TRY(files_of(read, line_frequency));

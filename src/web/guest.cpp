@@ -3,24 +3,19 @@
 #include "base/glob.h"
 #include "client/dataset_reads.h"
 #include "client/moved_sensors.h"
-#include "directory/origins.h"
 #include "reader/choice.h"
 
 namespace freezeframe::web {
 namespace {
 
+// In an archive too, since an import keeps the tags of the live sensors that its file came from.
 void drop_private_tags(Sensor& sensor) {
-  std::erase_if(sensor.tags, [](const Tag& tag) { return Guest::is_private(tag.key); });
+  constexpr std::array keys{"device", "gateway", "also_heard_by", "heard_from",
+                            "host",   "port",    "sender"};
+  std::erase_if(sensor.tags, [&](const Tag& tag) { return std::ranges::count(keys, tag.key) > 0; });
 }
 
 }  // namespace
-
-// In an archive too, since an import keeps the tags of the live sensors that its file came from.
-bool Guest::is_private(std::string_view key) {
-  constexpr std::array keys{"device", "gateway", "also_heard_by", "heard_from",
-                            "host",   "port",    "sender"};
-  return std::ranges::count(keys, key) > 0;
-}
 
 bool Guest::covers(const Sensor& sensor) const {
   return std::ranges::any_of(globs_, [&](const std::string& glob) {
@@ -66,13 +61,6 @@ Result<ReadOptions> Guest::narrow(const Dataset& dataset, ReadOptions options) c
   options.sensors = TRY(select(dataset, std::exchange(options.filter, {})));
   if (options.sensors->empty()) return nothing_matches();
   options.referable = sensors_in(dataset);
-  if (options.follow_devices) {
-    options.sensors = devices::with_all_kin(dataset, *options.sensors);
-    if (!std::ranges::includes(*options.referable, *options.sensors)) {
-      return fail(ErrorCode::usage,
-                  "`follow_devices` needs a credential that covers every sensor of each device");
-    }
-  }
   options.current_names = true;
   return options;
 }

@@ -23,10 +23,7 @@ class Guest {
   // The options that read what the guest asked for, and by which no expression can see more.
   Result<ReadOptions> narrow(const Dataset& dataset, ReadOptions options) const;
 
-  // Whether tags with this key tell of gateways or of devices' addresses.
-  static bool is_private(std::string_view key);
-
-  // That catalogue without those tags.
+  // That catalogue without the tags that tell of gateways and of devices' addresses.
   std::shared_ptr<const Dataset> without_private_tags(const Dataset& dataset) const;
 
   // The answer may tell of these sensors of that reader's dataset, which are sorted.

@@ -48,8 +48,6 @@ Result<ReadArguments> Query::take_read_arguments() {
   arguments.counts = TRY(take_flag("counts"));
   arguments.with_late = TRY(take_flag("with_late"));
   arguments.allow_lost = TRY(take_flag("allow_lost"));
-  arguments.follow_devices = TRY(take_flag("follow_devices"));
-  arguments.own_names = TRY(take_flag("own_names"));
   arguments.revision = take("revision").value_or("");
   arguments.wait = take("wait").value_or(arguments.wait);
   arguments.replica = TRY(take_number("replica"));

@@ -44,8 +44,6 @@ Result<ReadOptions> ReadArguments::parse(const std::string& zone) const {
   options.derive = derive;
   options.classes = classes;
   options.allow_lost = allow_lost;
-  options.follow_devices = follow_devices;
-  options.own_names = own_names;
   for (const std::string& text : derive) TRY(derive::parse_definition(text));
   for (const std::string& text : aliases) {
     if (options.aliases.emplace_back(TRY(reads::parse_alias(text))).name.size() > name_bytes_max)

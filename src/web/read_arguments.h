@@ -23,8 +23,6 @@ struct ReadArguments {
   std::vector<std::string> classes;
   std::vector<std::string> aliases;
   bool allow_lost = false;
-  bool follow_devices = false;
-  bool own_names = false;
 
   // `zone` is as for Moments.
   Result<ReadOptions> parse(const std::string& zone = {}) const;

@@ -8,7 +8,6 @@
 #include "frontend/rollup_notice.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
-#include "frontend/successor_notice.h"
 #include "text/digest_printer.h"
 #include "web/read_arguments.h"
 #include "web/routes.h"
@@ -34,17 +33,6 @@ void add_lost_header(const LostNotice& notice, Response& response) {
       notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
 }
 
-void add_left_out_headers(const Read& read, Response& response) {
-  if (const auto lost = spans_left_out(*read.reader->dataset(), read.instants.front(),
-                                       read.instants.back(), read.options);
-      !lost.empty())
-    response.headers.emplace_back("Freezeframe-Lost-Spans", std::to_string(lost.size()));
-  if (const auto names = find_succeeded(*read.reader, read.instants.back(), read.options);
-      !names.empty())
-    response.headers.emplace_back("Freezeframe-Sensors-With-Successors",
-                                  std::to_string(names.size()));
-}
-
 }  // namespace
 
 // A header goes before the answer, so little time is spent on it. A span that is not stable fails
@@ -54,7 +42,6 @@ Result<> add_span_headers(const Read& read, Response& response) {
                                            read.options, std::chrono::milliseconds(200));
   if (notice.why_not.code == ErrorCode::unstable || notice.why_not.code == ErrorCode::unavailable)
     return fail(notice.why_not);
-  seek_successors(*read.reader, read.options, notice, true);
   response.headers.emplace_back(
       "Freezeframe-Sensors-With-Gaps",
       notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
@@ -64,7 +51,10 @@ Result<> add_span_headers(const Read& read, Response& response) {
 }
 
 void add_notice_headers(const Read& read, Response& response) {
-  add_left_out_headers(read, response);
+  if (const auto lost = spans_left_out(*read.reader->dataset(), read.instants.front(),
+                                       read.instants.back(), read.options);
+      !lost.empty())
+    response.headers.emplace_back("Freezeframe-Lost-Spans", std::to_string(lost.size()));
   const LateNotice notice = find_late_notice(*read.reader, read.instants, read.options);
   response.headers.emplace_back(
       "Freezeframe-Sensors-With-Late-Records",
@@ -146,16 +136,6 @@ Result<> serve_gaps(Call& call) {
   const Gaps found = TRY(read.reader->gaps(read.instants[0], read.instants[1], read.options));
   add_notice_headers(read, call.response);
   return output_of(read, call.response).gaps(found);
-}
-
-Result<> serve_quality(Call& call) {
-  const QualityOptions report{TRY(parse_step(call.query.take("every"))),
-                              call.query.take("by").value_or("")};
-  if (call.guest && Guest::is_private(report.by))
-    return fail(ErrorCode::usage, "this credential cannot see the tag '{}'", report.by);
-  const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
-  add_left_out_headers(read, call.response);
-  return output_of(read, call.response).quality(read.instants[0], read.instants[1], report);
 }
 
 Result<> serve_events(Call& call) {

@@ -59,7 +59,7 @@ Result<std::optional<Millis>> take_lookback(Query& query) {
 
 Result<> answer_selectors(Call& call) {
   const std::vector<Selector> selectors = TRY(receive_selectors(call.response));
-  for (const char* name : {"with_late", "revision", "format", "follow_devices"}) {
+  for (const char* name : {"with_late", "revision", "format"}) {
     if (call.query.has(name)) return fail(ErrorCode::usage, "this page takes no `{}`", name);
   }
   const std::optional<Millis> lookback = TRY(take_lookback(call.query));

@@ -28,7 +28,6 @@ constexpr std::array read_routes{
     Route{"/v1/summary", serve_summary, Open::to_guests},
     Route{"/v1/events", serve_events, Open::to_guests},
     Route{"/v1/gaps", serve_gaps, Open::to_guests},
-    Route{"/v1/quality", serve_quality, Open::to_guests},
     Route{"/v1/watch", serve_watch, Open::to_guests},
     Route{"/v1/late", serve_late, Open::to_guests},
     Route{"/v1/changes", serve_changes},

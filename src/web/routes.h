@@ -18,7 +18,6 @@ Result<> serve_late(Call& call);
 Result<> serve_summary(Call& call);
 Result<> serve_events(Call& call);
 Result<> serve_gaps(Call& call);
-Result<> serve_quality(Call& call);
 Result<> serve_digest(Call& call);
 Result<> serve_verify(Call& call);
 

@@ -1,5 +1,4 @@
-// The two parts of a batch's body: its saved records, and the rest. docs/formats.md has
-// the bytes.
+// The two parts of a batch's body: its saved records, and the rest. docs/formats.md has the bytes.
 #pragma once
 
 #include "wire/batch.h"

@@ -103,18 +103,6 @@ struct SetAngles {
   std::vector<AngleSetting> settings;
 };
 
-// Sets tags that are notes on channels (directory/channel_tags.h). One with no value is removed. It
-// needs release 0.11.
-struct SetChannelTags {
-  struct OfSensor {
-    SensorId sensor{};
-    std::vector<Tag> tags;
-  };
-
-  std::string dataset;
-  std::vector<OfSensor> sensors;
-};
-
 struct RetireSensors {
   std::string dataset;
   std::vector<SensorId> sensors;
@@ -259,11 +247,11 @@ struct NoteCredentials {
   std::vector<Credential> credentials;
 };
 
-using Change = std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset,
-                            RegisterSensors, RenameSensor, RetireSensors, MoveSensors, AddGroup,
-                            ReplaceReplica, AddHold, DropHold, SetReplaceAfter, NoteImports,
-                            DropDataset, NoteRecovery, RestoreEntry, RemoveGroup, NoteCredentials,
-                            AddTrigger, DropTrigger, NoteFirings, SetAngles, SetChannelTags>;
+using Change =
+    std::variant<PutNodes, CreateDataset, SetDataset, RaiseLateness, FinishDataset, RegisterSensors,
+                 RenameSensor, RetireSensors, MoveSensors, AddGroup, ReplaceReplica, AddHold,
+                 DropHold, SetReplaceAfter, NoteImports, DropDataset, NoteRecovery, RestoreEntry,
+                 RemoveGroup, NoteCredentials, AddTrigger, DropTrigger, NoteFirings, SetAngles>;
 
 // ---- What gateways say of themselves. It is kept in memory, for `status` and `sensors` ----
 

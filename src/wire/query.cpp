@@ -19,20 +19,6 @@ std::size_t bytes_of(const RangeQuery& range) {
 
 }  // namespace
 
-void WindowCounts::merge(const WindowCounts& other) {
-  longest_step = std::max(longest_step, other.longest_step);
-  if (records > 0 && other.records > 0)
-    longest_step = std::max({longest_step, other.first - last, first - other.last});
-  records += other.records;
-  unlocked += other.unlocked;
-  late += other.late;
-  first = std::min(first, other.first);
-  last = std::max(last, other.last);
-  first_late = std::min(first_late, other.first_late);
-  last_late = std::max(last_late, other.last_late);
-  has_rollups |= other.has_rollups;
-}
-
 Instant SummaryQuery::edge(std::uint32_t window) const {
   return from + Duration(static_cast<std::int64_t>(Wide{(to - from).count()} * window / points));
 }
@@ -92,9 +78,7 @@ std::size_t bytes_in(const Query& query) {
                    bytes_of(picture.doubted);
           },
           [](const RangeQuery& range) { return bytes_of(range); },
-          [](const SummaryQuery& summary) {
-            return bytes_of(summary.sensors) + bytes_of(summary.steps);
-          }),
+          [](const SummaryQuery& summary) { return bytes_of(summary.sensors); }),
       query);
   if (const auto* given_way = given_way_of(query)) bytes += bytes_of(*given_way);
   for (const ChannelRun& run : channels_of(query))

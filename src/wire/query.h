@@ -155,9 +155,6 @@ struct SummaryQuery {
   std::vector<GivenWay> given_way;
   bool takes_parts = false;    // Of the answer.
   std::vector<Hold> left_out;  // As in a RangeQuery.
-  // With any, the answer has `counts`, and late records are in nothing else. A release before 0.11
-  // gives a plain summary.
-  StepPlan steps;
 
   // Window i is (edge(i), edge(i + 1)]. Lengths differ by a nanosecond at most.
   Instant edge(std::uint32_t window) const;
@@ -255,23 +252,6 @@ struct DigestSum {
   bool operator==(const DigestSum&) const = default;
 };
 
-// One sensor's records in one window, whatever their values.
-struct WindowCounts {
-  std::uint64_t records = 0;  // Of the final view, as are the next four.
-  std::uint64_t unlocked = 0;
-  Instant first = end_of_time;
-  Instant last = beginning_of_time;
-  Duration longest_step{};  // It is exact only if it is above the query's `step_max`.
-  std::uint64_t late = 0;
-  Instant first_late = end_of_time;
-  Instant last_late = beginning_of_time;
-  // Then only `records` and `late` are known, and the instants are the ends of rollups.
-  bool has_rollups = false;
-
-  // With those of another group, or of a sensor of the same device.
-  void merge(const WindowCounts& other);
-};
-
 struct SensorSummary {
   SensorId sensor{};
   Layout layout;
@@ -281,8 +261,7 @@ struct SensorSummary {
   std::vector<IntegerBounds> integers;  // For each cell, if any channel is an int64.
   // For each cell, if any channel has its own quality: its good values among those records.
   std::vector<std::uint64_t> spared;
-  bool lacks_partly_bad = false;     // As in a Summary.
-  std::vector<WindowCounts> counts;  // For each of those windows, if the query has `steps`.
+  bool lacks_partly_bad = false;  // As in a Summary.
 };
 
 struct SummaryAnswer {

@@ -1,5 +1,4 @@
-// The one encoding of a table of records, on the wire and on disk. docs/formats.md has
-// the bytes.
+// The one encoding of a table of records, on the wire and on disk. docs/formats.md has the bytes.
 //
 // It is canonical: equal records in equal order give equal bytes, however the table was built.
 #pragma once

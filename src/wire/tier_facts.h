@@ -1,5 +1,4 @@
-// What a group is told of its tier, and what each replica says of it. docs/tier.md has
-// the words.
+// What a group is told of its tier, and what each replica says of it. docs/tier.md has the words.
 #pragma once
 
 #include <optional>

@@ -126,7 +126,7 @@ def chromium(*flags: str, home: str | None = None, **preferences: object) -> Ite
 
 
 def chromium_as(who: str, site: TlsSite, home: Path) -> contextlib.AbstractContextManager[Console]:
-    """With that credential, as docs/http.md says. It saves in `home`/Downloads."""
+    """With that credential, as docs/http.md tells a person to. It saves in `home`/Downloads."""
     certificates = site.cluster.dir / "certs"
     subprocess.run(["bash", "-euc", f"""
         mkdir -p .pki/nssdb && certutil -d sql:.pki/nssdb -N --empty-password

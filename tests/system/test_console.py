@@ -486,36 +486,3 @@ def test_it_works_over_tls(make_cluster: Callable[..., Cluster], tmp_path: Path)
     with chromium_as("reader", site, tmp_path) as console:
         console.open(site.url, follow=600)
         eventually(lambda: console.texts("#picture .value") == ["49"] * 3 and console.plots())
-
-
-def test_the_report_of_quality_has_the_worst_first(site: Site, console: Console) -> None:
-    def cells(*columns: int) -> list[list[str]]:
-        return [console.texts(f"#quality td:nth-child({column})") for column in columns]
-
-    cluster = site.cluster
-    cluster.run("dataset", "create", "event", "--archive")
-    bays = {"sound": "a", "patchy": "a", MARKUP: "b"}
-    for sensor, bay in bays.items():
-        cluster.run("sensors", sensor, "--add", "n", "--rate", 100, "--tag", f"bay={bay}",
-                    "--dataset", "event")
-    times = range(10, 1001, 10)
-    records = ramp("sound", times) + ramp("patchy", [ms for ms in times if not 200 < ms <= 500])
-    records += [each | {"flags": ["bad_data"] * (each["time"] <= 100), "values": {"n": 1}}
-                for each in ramp(MARKUP, times)]
-    cluster.run("write", "--dataset", "event", input="\n".join(
-        json.dumps(each | {"time": at(each["time"])}) for each in records))
-    cluster.run("dataset", "finish", "event")
-    cluster.run("channels", "*", "n", "--alias", "count", "--dataset", "event")
-
-    console.open(site.url, dataset="event", plot="sound", **{"from": at(0), "to": at(1000)})
-    assert len(console.plots()) == 1
-    console.click("button[value=quality]")
-    eventually(lambda: cells(1, 2, 6, 7, 9, 10) == [
-        ["patchy", MARKUP, "sound"], ["70.000%", "90.000%", "100.000%"], ["30", "0", "0"],
-        ["0", "10", "0"], ["310 ms", "none", "none"], ["", "n", ""]])
-    console.type("#by", "bay\n")
-    eventually(lambda: cells(1, 2, 3) == [["a", "b"], ["2", "1"], ["85.000%", "90.000%"]])
-    assert console.view()["by"] == ["bay"]
-    assert console.download("quality").startswith("bay,sensors,from,to,good_percent,expected,")
-    console.type("#by", "none\n")
-    eventually(lambda: "has the tag 'none'" in console.text("#quality .note.bad"))

@@ -37,7 +37,6 @@ def test_each_page_gives_a_guest_just_its_sensors_or_nothing(site: TlsSite) -> N
         ("range", {**span, "with_late": 1}), ("range", {**span, "format": "csv"}),
         ("range", {**span, "format": "arrow", "long": 1}), ("summary", {**span}),
         ("summary", {**span, "every": "3650d"}), ("gaps", {**span}), ("export", {**span}),
-        ("quality", {**span}),
         ("range", {**span, "derive": 'x = of("tie/a", v)'}), ("events", {**span, "where": "* > 0"}),
         ("events", {**span, "where": "abs(v) > 0", "rank": 1}),
         ("watch", {"rate": 1000, "from": end, "count": 1})]

@@ -18,7 +18,7 @@ LATE: list[dict[str, Any]] = [{"with_late": True}]
 
 # Commands under "Read" that only offer other reads, or that other tests compare.
 NOT_HERE = {"serve", "publish", "export", "watch", "sensors", "extent", "digest", "verify",
-            "changes", "channels"}
+            "changes"}
 
 
 def record_a_fault(cluster: Cluster) -> tuple[str, str, str]:
@@ -43,7 +43,7 @@ def record_a_fault(cluster: Cluster) -> tuple[str, str, str]:
 def is_same(in_json: Any, in_python: Any) -> bool:
     if isinstance(in_python, pd.Timestamp):
         return bool(pd.Timestamp(in_json) == in_python)
-    return bool(("; ".join(in_json) if isinstance(in_json, list) else in_json) == in_python)
+    return bool(in_json == in_python)
 
 
 def test_each_read_is_alike_in_all_three(cluster: Cluster) -> None:
@@ -57,7 +57,6 @@ def test_each_read_is_alike_in_all_three(cluster: Cluster) -> None:
         ("summary", store.summary, span, SELECTIONS + LATE + [{"points": 3}]),
         ("events", store.events, span, [each | {"where": "* > 0.5"} for each in SELECTIONS] + LATE),
         ("gaps", store.gaps, span, SELECTIONS + LATE),
-        ("quality", store.quality, span, SELECTIONS + [{"by": "kind"}, {"every": "100ms"}]),
         ("late", store.rejected, span, SELECTIONS[:4]),
     ]
     listed = cluster.run("--help").stdout.partition("Read:")[2].partition("\n\n")[0]

@@ -1,5 +1,4 @@
-// Backups of a whole cluster, and restoring one into a new cluster. docs/backup.md tells
-// how.
+// Backups of a whole cluster, and restoring one into a new cluster. docs/backup.md tells how.
 #pragma once
 
 #include <filesystem>

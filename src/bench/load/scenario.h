@@ -1,5 +1,4 @@
-// A scenario: a cluster, its sensors, its readers and its faults. docs/scenarios.md has
-// the keys.
+// A scenario: a cluster, its sensors, its readers and its faults. docs/scenarios.md has the keys.
 #pragma once
 
 #include <optional>

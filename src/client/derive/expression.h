@@ -1,5 +1,4 @@
-// The language of derived channels and conditions, as text and as a tree. docs/derived.md has
-// it.
+// The language of derived channels and conditions, as text and as a tree. docs/derived.md has it.
 #pragma once
 
 #include <string>

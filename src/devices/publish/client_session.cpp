@@ -118,8 +118,7 @@ bool ClientSession::fetch_successors(const TimedPicture& report) {
   const bool has_grown = reader_.fetch_dataset()->sensors.size() > selection_.sensors_seen;
   if (steady_now() - began > timing::prompt_fetch_max) fetch_at_ = began + timing::slow_fetch_pause;
   if (!has_grown) return false;
-  const auto now =
-      reader_.catalog_now({.channels = publication_.options.channels, .own_names = true});
+  const auto now = reader_.catalog_now({.channels = publication_.options.channels});
   return now && selector_.add_successors(selection_, *now->dataset);
 }
 
@@ -162,8 +161,7 @@ Result<> ClientSession::send_next() {
   const ReadOptions& options = publication_.options;
   const auto labels = reader_.dataset_of(report->picture, options);
   if (labels) labels_ = *labels;
-  if (!labels_)
-    labels_ = TRY(reader_.catalog_now({.channels = options.channels, .own_names = true})).dataset;
+  if (!labels_) labels_ = TRY(reader_.catalog_now({.channels = options.channels})).dataset;
   // This picture lacks them, so it is read again.
   if (selector_.add_successors(selection_, *labels_) || fetch_successors(*report))
     return subscribe();

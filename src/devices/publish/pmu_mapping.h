@@ -1,5 +1,4 @@
-// How one sensor's records fill a PMU's part of a data frame. docs/publishing.md has the
-// rules.
+// How one sensor's records fill a PMU's part of a data frame. docs/publishing.md has the rules.
 #pragma once
 
 #include <cmath>

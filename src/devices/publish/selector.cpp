@@ -232,8 +232,7 @@ void Selector::choose_source(Station& station, std::optional<Instant> from, cons
 }
 
 Result<Selection> Selector::select_now(std::optional<Instant> from) {
-  const CatalogView all =
-      TRY(reader_.catalog_now({.channels = publication_.options.channels, .own_names = true}));
+  const CatalogView all = TRY(reader_.catalog_now({.channels = publication_.options.channels}));
   const Dataset& dataset = *all.dataset;
   std::vector<Station> stations = TRY(match_stations(all));
   // A client that connects in a stall is served all the same, from what is known.

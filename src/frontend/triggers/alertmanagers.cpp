@@ -5,7 +5,6 @@
 #include <future>
 
 #include "base/fail.h"
-#include "directory/channel_tags.h"
 #include "frontend/triggers/timing.h"
 #include "runtime/clock.h"
 #include "text/json_line.h"
@@ -92,7 +91,6 @@ std::string Alertmanagers::body_of(std::span<const AlarmNotice> notices) const {
   for (const AlarmNotice& notice : notices) {
     nlohmann::json labels = nlohmann::json::object();
     for (const auto& [key, value] : notice.tags) {
-      if (is_channel_tag({key})) continue;
       if (!value.empty()) labels[label_name_of(key)] = value;
     }
     labels["alertname"] = trigger_;

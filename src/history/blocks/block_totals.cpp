@@ -18,6 +18,16 @@ Key key_of(const RunColumns& run, std::size_t row) {
   return {run.sensor, static_cast<std::uint32_t>(run.sessions[row]), run.seqs[row]};
 }
 
+Coverage coverage_of(const RunColumns& run) {
+  const std::size_t first = run.first_own();
+  Coverage coverage{{run.stamp(first), run.stamp(run.count - 1)}};
+  const std::size_t end = run.stamps.is_line() ? std::min(first + 2, run.count) : run.count;
+  for (std::size_t row = first + 1; row < end; ++row) {
+    coverage.longest_step = std::max(coverage.longest_step, run.stamp(row) - run.stamp(row - 1));
+  }
+  return coverage;
+}
+
 void add_keys(SensorTotals& totals, const RunColumns& run) {
   const auto add = [&](std::size_t row) {
     totals.least_key = std::min(totals.least_key, key_of(run, row));
@@ -63,8 +73,8 @@ void add_values(SensorTotals& totals, const RunColumns& run, std::size_t first, 
 }  // namespace
 
 SensorTotals no_totals(const Layout& layout, Key key) {
-  return {0,  key.sensor, layout,     key,           key, std::vector<Aggregate>(layout.size()),
-          {}, 0,          Coverage(), RecordCounts()};
+  return {0,  key.sensor, layout,    key, key, std::vector<Aggregate>(layout.size()),
+          {}, 0,          Coverage()};
 }
 
 void SensorTally::add(const RunColumns& run, std::size_t slice, std::size_t size,
@@ -84,9 +94,7 @@ void SensorTally::add(const RunColumns& run, std::size_t slice, std::size_t size
   strip.records += run.count - run.first_own();
   strip.size += size;
   SensorTotals& totals = strip.totals;
-  totals.coverage->extend(coverage_of(run, run.first_own(), run.count));
-  totals.counts->records += run.count - run.first_own();
-  totals.counts->unlocked += count_unlocked(run, run.first_own(), run.count);
+  totals.coverage->extend(coverage_of(run));
   add_keys(totals, run);
   if (run.flags.is_constant() && (run.flags[0] & flag::bad_data) == 0)
     return add_values(totals, run, run.first_own(), run.count);

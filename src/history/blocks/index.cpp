@@ -33,11 +33,6 @@ Result<> total_band_of_index(TreeFile& file, std::size_t number, std::uint32_t c
     totals.bad = totals.bad && part.bad ? std::optional(*totals.bad + *part.bad) : std::nullopt;
     if (!part.coverage) totals.coverage.reset();
     if (totals.coverage) totals.coverage->extend(*part.coverage);
-    if (!part.counts) totals.counts.reset();
-    if (totals.counts) {
-      totals.counts->records += part.counts->records;
-      totals.counts->unlocked += part.counts->unlocked;
-    }
     for (std::size_t i = 0; i < part.channels.size(); ++i) {
       totals.channels[i].merge(part.channels[i]);
     }
@@ -80,15 +75,6 @@ void write_before(std::uint64_t sensor, TotalsBySensor& all, TreeFileWriter& ind
 }
 
 }  // namespace
-
-Coverage coverage_of(const RunColumns& run, std::size_t first, std::size_t last) {
-  Coverage coverage{{run.stamp(first), run.stamp(last - 1)}};
-  const std::size_t end = run.stamps.is_line() ? std::min(first + 2, last) : last;
-  for (std::size_t row = first + 1; row < end; ++row) {
-    coverage.longest_step = std::max(coverage.longest_step, run.stamp(row) - run.stamp(row - 1));
-  }
-  return coverage;
-}
 
 bool have_strips(const std::vector<SensorTotals>& all) {
   return std::ranges::all_of(all, [](const auto& totals) { return totals.strip.has_value(); });

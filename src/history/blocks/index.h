@@ -30,12 +30,6 @@ struct Coverage {
   }
 };
 
-// Of all a sensor's records, even those with bad data or no number.
-struct RecordCounts {
-  std::uint64_t records = 0;
-  std::uint64_t unlocked = 0;
-};
-
 // What one sensor has in one child of an index, or in one strip of it.
 struct SensorTotals {
   std::uint32_t child = 0;
@@ -50,8 +44,7 @@ struct SensorTotals {
   // The records with bad data, which `channels` leave out. Absent in early indexes, and in those
   // built on them: there `channels` may include such records.
   std::optional<std::uint64_t> bad;
-  std::optional<Coverage> coverage;    // Absent in early indexes, and in those built on them.
-  std::optional<RecordCounts> counts;  // Likewise, before release 0.11.
+  std::optional<Coverage> coverage;  // Absent in early indexes, and in those built on them.
 };
 
 // Whether so few sensors are selected that looking each up in an index saves time.
@@ -79,21 +72,6 @@ std::size_t for_each_good_stretch(const Table& records, std::size_t first, std::
   }
   return bad;
 }
-
-// How many of rows [first, last) say that their clock is not locked.
-template <class Table>
-std::size_t count_unlocked(const Table& records, std::size_t first, std::size_t last) {
-  const auto is_unlocked = [&](auto row) { return (records.flags[row] & flag::unlocked) != 0; };
-  if constexpr (std::is_same_v<Table, RunColumns>) {
-    if (records.flags.is_constant()) return is_unlocked(first) ? last - first : 0;
-  }
-  std::size_t count = 0;
-  for (; first < last; ++first) count += is_unlocked(first) ? 1 : 0;
-  return count;
-}
-
-// Of rows [first, last), which must be some.
-Coverage coverage_of(const RunColumns& run, std::size_t first, std::size_t last);
 
 // All that follows blocks.
 

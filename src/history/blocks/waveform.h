@@ -1,6 +1,6 @@
 // The way to store a long column of a device's counts, as FLAC stores sound: each is predicted from
-// the four before it, and what is left is written in a Rice code. docs/stored-formats.md
-// has the bytes.
+// the four before it, and what is left is written in a Rice code. docs/stored-formats.md has the
+// bytes.
 #pragma once
 
 #include "history/blocks/column_packer.h"

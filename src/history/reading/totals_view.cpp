@@ -30,7 +30,6 @@ class TotalsParser {
     if (!in.at_end()) in.get(view.strip);
     if (!in.at_end()) in.get(view.bad);
     if (!in.at_end()) in.get(view.coverage);
-    if (!in.at_end()) in.get(view.counts);
     return list.ok() && in.ok();
   }
 

@@ -15,7 +15,6 @@ struct TotalsView {
   std::optional<Strip> strip;
   std::optional<std::uint64_t> bad;
   std::optional<Coverage> coverage;
-  std::optional<RecordCounts> counts;
 
   ChannelBounds bounds_of(std::size_t channel) const;
   Result<> get(std::size_t channel, Aggregate& into) const;

@@ -1,5 +1,4 @@
-// The cluster file: which nodes there are, and how to reach them. docs/deploy.md has its
-// format.
+// The cluster file: which nodes there are, and how to reach them. docs/deploy.md has its format.
 #pragma once
 
 #include <filesystem>

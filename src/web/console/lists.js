@@ -1,4 +1,4 @@
-// The window's events, gaps and data quality, for all the sensors that the search finds.
+// The window's events and gaps, for all the sensors that the search finds.
 
 import { searchFilter } from "./chooser.js";
 import { definitionsUsedBy, expressionsIn } from "./derived.js";
@@ -10,7 +10,6 @@ import { describe, parseInstant, showInstant, toMs } from "./time.js";
 import { change, view } from "./view.js";
 
 const ROWS_MAX = 500;
-const FLAT_MAX = 6;
 
 const instantLink = (at, { from, to }) => html("button", { type: "button", title: "Take the picture here", onclick: () => change({ at, from, to, follow: null }) }, showInstant(at));
 
@@ -31,23 +30,6 @@ function gapsTable(gaps, scene) {
     const [from, to] = [parseInstant(gap.from), parseInstant(gap.to)];
     return row([sensorLink(gap.sensor), instantLink(from, scene), instantLink(to, scene), describe(toMs(to - from)),
       ...withLate ? [span(gap.late_records ? "late" : "faint", gap.late_records || "none")] : []]);
-  }));
-}
-
-// A row by a tag has the tag's value first, under its key, and how many sensors it stands for.
-function qualityTable(rows, { parts }) {
-  const isByTag = rows.some((each) => "sensors" in each);
-  const figure = (count, tone) => (count === null ? span("faint", "–") : span(count && tone ? tone : "", count.toLocaleString("en")));
-  return table([isByTag ? view.by : "Sensor", ...isByTag ? ["Sensors"] : [], ...parts.length > 1 ? ["From"] : [], "Good",
-    "Expected", "Received", "Late", "Missing", "Bad", "Unlocked", "Longest gap", "Flat"], rows.map((each) => {
-    const [name] = Object.values(each);
-    const flat = each.flat.slice(0, FLAT_MAX).join("; ") + (each.flat.length > FLAT_MAX ? `; +${each.flat.length - FLAT_MAX}` : "");
-    return row([...isByTag ? [name || span("faint", "none"), each.sensors] : [sensorLink(name)],
-      ...parts.length > 1 ? [showInstant(parseInstant(each.from))] : [],
-      span(each.good_percent < 100 ? "warn" : "", `${(Math.floor(each.good_percent * 1000 + 1e-9) / 1000).toFixed(3)}%`),
-      figure(each.expected), figure(each.received), figure(each.late, "late"), figure(each.missing, "warn"),
-      figure(each.bad, "bad"), figure(each.unlocked, "warn"),
-      each.longest_gap ? describe(1000 * each.longest_gap) : span("faint", each.longest_gap === null ? "–" : "none"), flat]);
   }));
 }
 
@@ -103,11 +85,6 @@ export class Lists {
   constructor() {
     this.events = new List("events", "event", eventsTable, keepDigits);
     this.gaps = new List("gaps", "gap", gapsTable);
-    this.quality = new List("quality", "row", qualityTable);
-    byId("by-form").onsubmit = (event) => {
-      event.preventDefault();
-      change({ by: byId("by").value.trim() });
-    };
     byId("where-form").onsubmit = (event) => {
       event.preventDefault();
       change({ where: byId("where").value.trim() });
@@ -119,7 +96,5 @@ export class Lists {
     const where = expressionsIn(view.where);
     this.events.update(scene, { ...scene.late, where, derive: definitionsUsedBy(view.where) });
     this.gaps.update(scene, scene.late);
-    fill(byId("by"), view.by);
-    this.quality.update(scene, { by: view.by || null, revision: scene.late.revision });
   }
 }

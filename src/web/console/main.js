@@ -38,7 +38,7 @@ function sceneIn(bounds) {
   const to = length ? floorTo(archive ? bounds.last ?? 0n : bounds.stable, least(roundStep(length, 10_000), SECOND)) : view.to;
   const from = length ? greatest(to - length, EARLIEST) : view.from;
   const { parts, unread, cut } = readableParts(from, to, bounds);
-  const read = { dataset: view.dataset, current_names: true, own_names: true };
+  const read = { dataset: view.dataset, current_names: true };
   const late = view.late ? { with_late: true, revision: view.revision } : {};
   return {
     bounds, archive, from, to, parts, unread, cut, read, late, slowAge: slowAge(),
@@ -64,7 +64,7 @@ function showRecords() {
   timeWindow.update(scene);
   if (!scene) {
     const why = health.extent.error?.message ?? "";
-    for (const { panel } of [plots, picture, phasors, firings, lists.events, lists.gaps, lists.quality]) panel.rest(why, "bad");
+    for (const { panel } of [plots, picture, phasors, firings, lists.events, lists.gaps]) panel.rest(why, "bad");
     return;
   }
   plots.update(scene, chooser.plotted);

@@ -22,9 +22,8 @@ const FIELDS = {
   derive: [text, ""], // Definitions of channels, between semicolons.
   search: [text, ""],
   page: [number, 1],
-  list: [oneOf("picture", "phasors", "events", "firings", "gaps", "quality"), "picture"],
+  list: [oneOf("picture", "phasors", "events", "firings", "gaps"), "picture"],
   where: [text, ""],
-  by: [text, ""], // The tag by which quality is added up.
   late: [flag, false],
   revision: [text, null],
 };

@@ -2,7 +2,6 @@
 
 #include <re2/re2.h>
 
-#include "directory/channel_tags.h"
 #include "text/prometheus_names.h"
 
 namespace freezeframe::web::prometheus {
@@ -52,9 +51,8 @@ class LabelTest {
 
 std::vector<Label> labels_of(const Sensor& sensor) {
   std::vector<Label> labels{{std::string(sensor_label), sensor.name}};
-  for (const Tag& tag : sensor.tags) {
-    if (!tag.value.empty() && !is_channel_tag(tag))
-      labels.push_back({label_name_of(tag.key), tag.value});
+  for (const auto& [key, value] : sensor.tags) {
+    if (!value.empty()) labels.push_back({label_name_of(key), value});
   }
   return labels;
 }

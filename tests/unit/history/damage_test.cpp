@@ -456,7 +456,7 @@ TEST_F(Damage, TheFilesHaveTheirGoldenBytes) {
   store(first_base.data(), static_cast<std::uint32_t>(first_base.size() - sizeof(std::uint32_t)));
   std::uint64_t sum = checksum(wrap(first_base));
   for (const auto& [path, bytes] : tree_of(rig)) sum = checksum(bytes, sum);
-  EXPECT_EQ(sum, 14985626891115101968U);
+  EXPECT_EQ(sum, 1245185658096123701U);
   const auto digest = std::get<DigestSum>(rig.ask(DigestQuery{Traffic::start + 50ms})->body);
   EXPECT_EQ(digest.low, 7957433480148055075U);
 }
@@ -470,7 +470,7 @@ TEST_F(Damage, TheFilesOfTheSecondFormatHaveTheirGoldenBytes) {
     ASSERT_EQ(TreeFile::open(tree_folder(), ref)->contents().version, raw(BlockFormat::second));
     sum = checksum(rig.disk.files().at(path), sum);
   }
-  EXPECT_EQ(sum, 7099933569859558211U);
+  EXPECT_EQ(sum, 11727519138123002474U);
 }
 
 }  // namespace

@@ -144,7 +144,6 @@ void Traffic::add_record(std::uint32_t index, Instant seal, BatchContent& conten
                 values};
   if (with_channel_plans && (key.seq % 7 == 0 || key.seq % 100 > 90))
     record.flags |= flag::bad_data;
-  if (with_unlocked && key.seq % 50 > 40) record.flags |= flag::unlocked;
   if (with_repeats && !rejected_.empty()) {
     const std::size_t row = below(rejected_.size());
     if (rejected_.sensor[row] == key.sensor && content.rejected.empty()) {

@@ -50,7 +50,6 @@ class Traffic {
   Records picture(Instant at, const Selection& selection) const;
 
   bool with_channel_plans = false;  // And with bad data, which they must leave out.
-  bool with_unlocked = false;       // Some records say that their clock is.
   bool with_repeats = false;        // A rejected record may be logged again, much later.
   Config config;
   std::vector<std::vector<Batch>> streams;  // Stream i + 1.

@@ -88,8 +88,7 @@ TEST_F(SecurityTest, EachRoleMaySendExactlyItsOwnKindsOfMessage) {
                      "AddGroup",        "ReplaceReplica", "AddHold",         "AskChunk",
                      "Fetch",           "NoteRecovery",   "RestoreEntry",    "Seed",
                      "DropDataset",     "DropHold",       "SetReplaceAfter", "RemoveGroup",
-                     "NoteCredentials", "AddTrigger",     "DropTrigger",     "SetAngles",
-                     "SetChannelTags"};
+                     "NoteCredentials", "AddTrigger",     "DropTrigger",     "SetAngles"};
   EXPECT_EQ(accepted_from(Role::reader), reader);
   EXPECT_EQ(accepted_from(Role::writer), writer);
   EXPECT_EQ(accepted_from(Role::admin), admin);
