@@ -12,6 +12,29 @@ Result<Checkpoint> decode(Instant at, std::optional<DigestSum> digest, ByteSpan 
   return Checkpoint{at, digest, Latest(std::move(rows))};
 }
 
+Bytes encoded_picture(const Checkpoint& checkpoint) {
+  if (checkpoint.newcomers.rows().empty()) return encoded(checkpoint.latest.rows());
+  Latest whole = checkpoint.latest;
+  whole.offer(checkpoint.newcomers.rows(), checkpoint.at);
+  return encoded(whole.rows());
+}
+
+Result<> take(Checkpoint& checkpoint, Instant to, const std::vector<BatchRef>& batches,
+              BatchReader& reader, bool in_place) {
+  auto& [at, digest, latest, newcomers] = checkpoint;
+  CHECK(to >= at, "a checkpoint cannot go back");
+  Records unplaced = in_place ? Records() : std::exchange(newcomers, {}).rows();
+  for (std::size_t i = batches.size(); i-- > 0;) {
+    const auto view = TRY(reader.view(batches[i]));
+    if (digest) *digest += digest_of(*view, at, to);
+    in_place ? latest.offer_in_place(*view, to, {}, unplaced)
+             : latest.offer(*view, to, {}, unplaced);
+  }
+  in_place ? newcomers.offer(unplaced, to) : latest.admit(unplaced);
+  at = to;
+  return {};
+}
+
 }  // namespace
 
 Result<Checkpoint> Checkpoint::from(const CheckpointEntry& entry) {
@@ -20,25 +43,21 @@ Result<Checkpoint> Checkpoint::from(const CheckpointEntry& entry) {
 
 CheckpointEntry Checkpoint::entry() const {
   CHECK(digest, "P3: a base has its digest");
-  return {at, *digest, encoded(latest.rows())};
+  return {at, *digest, encoded_picture(*this)};
 }
 
 LogEntry Checkpoint::log_entry() const {
-  return digest ? LogEntry(entry()) : PictureEntry{at, encoded(latest.rows())};
+  return digest ? LogEntry(entry()) : PictureEntry{at, encoded_picture(*this)};
 }
 
 Result<> Checkpoint::advance(Instant to, const std::vector<BatchRef>& batches,
                              BatchReader& reader) {
-  CHECK(to >= at, "a checkpoint cannot go back");
-  Records newcomers;
-  for (std::size_t i = batches.size(); i-- > 0;) {
-    const auto view = TRY(reader.view(batches[i]));
-    if (digest) *digest += digest_of(*view, at, to);
-    latest.offer(*view, to, {}, newcomers);
-  }
-  latest.admit(newcomers);
-  at = to;
-  return {};
+  return take(*this, to, batches, reader, false);
+}
+
+Result<> Checkpoint::advance_in_place(Instant to, const std::vector<BatchRef>& batches,
+                                      BatchReader& reader) {
+  return take(*this, to, batches, reader, true);
 }
 
 Result<std::shared_ptr<const Checkpoint>> CheckpointRef::load(bool may_block) const {

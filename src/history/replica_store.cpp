@@ -35,6 +35,17 @@ bool at_hand(const std::vector<BatchRef>& batches, std::size_t step_bytes) {
                              [](const BatchRef& batch) { return batch.recent != nullptr; });
 }
 
+// Too large to be copied, or built again, on the machine's thread.
+bool is_large(const HistoryShape& shape, std::size_t bytes) { return bytes > shape.recent_bytes; }
+
+// Of the next checkpoint. A picture may have grown a great deal since the last, or have had none in
+// this run.
+std::size_t likely_size(const HistoryShape& shape, const Checkpoint& edge, std::size_t last_size) {
+  if (!is_large(shape, edge.latest.bytes())) return last_size;
+  const Records& rows = edge.latest.rows();
+  return std::max(last_size, rows.values.size() + sizeof(SensorId) * rows.size());
+}
+
 }  // namespace
 
 ReplicaStore::ReplicaStore(const HistoryShape& shape, const Folder& folder, Workers& workers,
@@ -49,7 +60,7 @@ ReplicaStore::ReplicaStore(const HistoryShape& shape, const Folder& folder, Work
       log(folder, jobs, shape.segment_bytes, recovered, std::move(on_flushed)),
       index(base.streams, base.clocks, recovered.entries),
       settled(base.at()),
-      edge(std::make_shared<Checkpoint>(checkpoint)),
+      edge(std::make_shared<Checkpoint>()),
       sensor_tails(std::make_shared<SensorTails>(base.sensor_tails)),
       caches_(std::make_shared<Caches>()) {
   for (const RecoveredEntry& found : recovered.entries) {
@@ -67,7 +78,7 @@ ReplicaStore::ReplicaStore(const HistoryShape& shape, const Folder& folder, Work
   if (checkpoints_.empty()) return;
   // Recovery has just read it, so this can hardly fail; and if it does, the base will serve.
   if (const auto newest = checkpoints_.back().load(true)) {
-    *edge = **newest;
+    edge = std::make_shared<Checkpoint>(**newest);
   } else {
     checkpoints_.clear();
   }
@@ -298,7 +309,8 @@ std::vector<BatchRef> ReplicaStore::not_in_tails(std::size_t bytes_max) const {
 
 // Each step of the edge decodes a record of every sensor, so with many sensors it must be longer.
 std::size_t ReplicaStore::scale() const {
-  const std::size_t wanted = shape.checkpoint_spacing * checkpoint_size_ / shape.checkpoint_bytes;
+  const std::size_t wanted = shape.checkpoint_spacing *
+                             likely_size(shape, *edge, checkpoint_size_) / shape.checkpoint_bytes;
   return std::clamp<std::size_t>(wanted, 1, scale_max);
 }
 
@@ -342,7 +354,10 @@ bool ReplicaStore::advance_tails() {
   if (tails_job_) return false;
   const std::size_t step_bytes = least_step_bytes * scale();
   std::vector<BatchRef> batches = not_in_tails(step_bytes);
-  if (at_hand(batches, step_bytes)) {
+  const bool needs_a_long_copy =
+      sensor_tails.use_count() > 1 &&
+      is_large(shape, sensor_tails->keys.size() * sizeof(SensorTails::Keys));
+  if (batches.empty() || (at_hand(batches, step_bytes) && !needs_a_long_copy)) {
     CHECK(batches.empty() || unshared(sensor_tails).add(batches, reader, base->expired_through()),
           "a batch that was checked does not decode");
     const bool more = !batches.empty() && !not_in_tails(1).empty();
@@ -377,12 +392,17 @@ bool ReplicaStore::advance_edge() {
                          ? *index.cut(edge->at, step_bytes)
                          : settled;
   const std::vector<BatchRef> batches = index.overlapping(edge->at, to);
-  if (!at_hand(batches, step_bytes)) {
+  const bool in_place = is_large(shape, edge->latest.bytes());
+  if (!at_hand(batches, step_bytes) ||
+      (in_place && (edge.use_count() > 1 || is_large(shape, edge->newcomers.bytes())))) {
     advance_edge_in_job();
     return false;
   }
   reader.stay_in_memory(SIZE_MAX);
-  CHECK(unshared(edge).advance(to, batches, reader), "a batch that was checked does not decode");
+  if (in_place) RARE_PATH("a large edge advances in place");
+  Checkpoint& next = unshared(edge);
+  CHECK(in_place ? next.advance_in_place(to, batches, reader) : next.advance(to, batches, reader),
+        "a batch that was checked does not decode");
   weight_in_edge_ =
       index.added_weight() - std::min(index.added_weight(), index.weight_between(to, end_of_time));
   return to < settled;
@@ -391,8 +411,9 @@ bool ReplicaStore::advance_edge() {
 void ReplicaStore::advance_edge_in_job() {
   RARE_PATH("the edge catches up from the log");
   // An archive's batches may all overlap, and then short steps would read them again and again.
-  const std::size_t weight =
-      std::max(weight_of(index.overlapping(edge->at, edge->at + 1ns)), 4 * shape.checkpoint_bytes);
+  // Each step also copies the picture.
+  const std::size_t weight = std::max({weight_of(index.overlapping(edge->at, edge->at + 1ns)),
+                                       4 * shape.checkpoint_bytes, edge->latest.bytes()});
   const Instant to = std::min(settled, index.cut(edge->at, weight).value_or(settled));
   const std::vector<BatchRef> batches = index.overlapping(edge->at, to);
   edge_job_ = true;
@@ -438,7 +459,8 @@ void ReplicaStore::follow_edge_hashes() {
 
 void ReplicaStore::save_checkpoint() {
   const std::size_t gap =
-      std::max(shape.checkpoint_bytes, shape.checkpoint_spacing * checkpoint_size_);
+      std::max(shape.checkpoint_bytes,
+               shape.checkpoint_spacing * likely_size(shape, *edge, checkpoint_size_));
   if (index.added_weight() < weight_in_checkpoint_ + gap) return;
   const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
   if (edge->at <= last || index.weight_between(last, edge->at) < gap) return;
@@ -488,8 +510,10 @@ bool ReplicaStore::could_release_log() const {
 void ReplicaStore::install(std::shared_ptr<const Base> next, Checkpoint checkpoint) {
   CHECK(!base || next->at() >= base->at(), "the base is falling");
   base = std::move(next);
-  base_checkpoint_ = {base->at(), std::make_shared<const Checkpoint>(std::move(checkpoint)), {}};
-  if (edge->at < base->at()) edge = std::make_shared<Checkpoint>(*base_checkpoint_.loaded);
+  CHECK(checkpoint.newcomers.rows().empty(), "a base's picture is one table");
+  const auto own = std::make_shared<Checkpoint>(std::move(checkpoint));
+  base_checkpoint_ = {base->at(), own, {}};
+  if (edge->at < base->at()) edge = own;
   while (!checkpoints_.empty() && checkpoints_.front().at <= base->at()) checkpoints_.pop_front();
   digests_.erase(digests_.begin(), digests_.upper_bound(base->at()));
   settled = std::max(settled, base->at());

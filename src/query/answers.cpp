@@ -8,13 +8,19 @@ namespace freezeframe::storage {
 namespace {
 
 // Leaves out at once what is sure to be left out, so that a crowd of idle sensors is never copied.
-Latest start_from(const Checkpoint& checkpoint, const PictureQuery& query) {
-  const Latest& latest = checkpoint.latest;
+Latest needed_of(const Latest& latest, Instant at, const PictureQuery& query) {
   if (query.sensors || query.revision) return latest.only(query.sensors);
-  if (query.last_only && checkpoint.at <= query.at && !latest.rows().empty()) {
+  if (query.last_only && at <= query.at && !latest.rows().empty()) {
     return latest.only(std::vector{latest.rows().sensor.back()});
   }
   return query.omissions.empty() ? latest : latest.without(query.omissions);
+}
+
+// A newcomer that is to be left out must still beat its sensor's earlier row.
+Latest start_from(const Checkpoint& checkpoint, const PictureQuery& query) {
+  Latest latest = needed_of(checkpoint.latest, checkpoint.at, query);
+  latest.offer(checkpoint.newcomers.rows(), checkpoint.at, query.sensors);
+  return latest;
 }
 
 // Works back from the checkpoint after the instant. That names the sensors to look for, so the
@@ -30,6 +36,7 @@ Result<Records> picture_between(Sources& sources, BatchReader& reader, const Pic
   if (latest.least_stamp(sought) <= sources.before.at) {
     const auto before = TRY(sources.before.load(reader.may_block()));
     latest.offer(before->latest.rows(), query.at, query.sensors);
+    latest.offer(before->newcomers.rows(), query.at, query.sensors);
     latest.drop_blanks();
   }
   return std::move(latest).rows();

@@ -56,10 +56,13 @@ Result<> PackedRecords::parse(ByteSpan bytes) {
   const auto get = [&](NarrowColumn& column, std::size_t width_max) {
     return column.get(in, count_, width_max);
   };
+  // Only a picture can be longer, and so many different sensors take three bytes each at least.
+  const std::size_t count_max =
+      std::max(std::min(table_records_max, bytes.size()), bytes.size() / 3);
   const bool has_columns =
-      count_ == 0 || (count_ <= std::min(table_records_max, bytes.size()) && get(sensor_, 4) &&
-                      get(session_, 4) && get(seq_, 8) && get(stamp_, 8) && get(logical_, 4) &&
-                      get(lead_, 8) && get(flags_, 4) && parse_layouts(in));
+      count_ == 0 ||
+      (count_ <= count_max && get(sensor_, 4) && get(session_, 4) && get(seq_, 8) &&
+       get(stamp_, 8) && get(logical_, 4) && get(lead_, 8) && get(flags_, 4) && parse_layouts(in));
   if (has_columns) values_ = in.take(size_of_values(0, count_));
   if (has_columns && in.ok() && in.at_end()) return {};
   return fail(ErrorCode::invalid, "a table of {} records in {} bytes is cut short or malformed",

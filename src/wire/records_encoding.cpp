@@ -99,7 +99,7 @@ VECTORISED void put_table(Bytes& out, Tables tables) {
 void encode_tables(Tables tables, Bytes& out) {
   std::size_t count = 0;
   for (const Records* table : tables) count += table->size();
-  CHECK(count <= table_records_max, "a table is too long to encode");
+  CHECK(count <= UINT32_MAX, "a table has no more records than there can be sensors");
   codec::Writer(out).put(static_cast<std::uint32_t>(count));
   if (count > 0) put_table(out, tables);
 }

@@ -7,7 +7,7 @@
 
 namespace freezeframe {
 
-// The most records in one encoded table.
+// The most records in one encoded table. Only a picture, with one for each sensor, may have more.
 constexpr std::size_t table_records_max = 1 << 22;
 
 // Appends the encoding to `out`.

@@ -73,7 +73,6 @@ FLATTENED void Latest::offer_each(const Selection& selection, Records& unplaced,
     if (known && layout == rows_.layout[place]) return overwrite(rows_, place, record);
     unplaced.push_back(Record(record));  // A copy, so that the record can stay in registers.
   });
-  if (2 * unplaced.size() > rows_.size()) admit(unplaced);
 }
 
 void Latest::offer(const Records& records, Instant through, const Selection& selection) {
@@ -99,6 +98,12 @@ void Latest::offer(const BatchView& batch, Instant through, const Selection& sel
 
 void Latest::offer(const BatchView& batch, Instant through, const Selection& selection,
                    Records& newcomers) {
+  offer_in_place(batch, through, selection, newcomers);
+  if (2 * newcomers.size() > rows_.size()) admit(newcomers);
+}
+
+void Latest::offer_in_place(const BatchView& batch, Instant through, const Selection& selection,
+                            Records& newcomers) {
   offer_each({}, newcomers, [&](auto consider) {
     const auto latest_of = [through](const Streak& streak) -> std::optional<Record> {
       const std::uint32_t count = streak.count_through(through);
@@ -140,6 +145,11 @@ void Latest::offer(const BatchView& batch, Instant through, const Selection& sel
   rows_.append(newcomers, 0, newcomers.size());
   newcomers.clear();
   rows_ = pick(latest_rows(rows_, sorted));
+}
+
+std::size_t Latest::bytes() const {
+  constexpr std::size_t row_bytes = 52;
+  return row_bytes * rows_.size() + rows_.values.size();
 }
 
 Records Latest::pick(std::span<const std::uint32_t> places) const {

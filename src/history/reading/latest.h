@@ -35,6 +35,12 @@ class Latest {
              Records& newcomers);
   void admit(Records& newcomers);
 
+  // Likewise, but no row ever moves, however many records are left in `newcomers`.
+  void offer_in_place(const BatchView& batch, Instant through, const Selection& selection,
+                      Records& newcomers);
+
+  std::size_t bytes() const;  // About what it takes in memory.
+
   Latest only(const Selection& selection) const;
   Latest without(std::span<const Omission> omissions) const;
 

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration leap_second = 1s;
 constexpr std::ptrdiff_t closed_streams_max = 64;
 
-// Each step saves the whole base. With many sensors, expiry waits until it frees as much as that
+// Each step saves the whole base. If that is large, expiry waits until it frees as much as that
 // writes, but only so long.
 constexpr std::size_t base_bytes_per_sensor = 100;
 constexpr std::size_t small_base_bytes = 1 << 20;
@@ -140,7 +140,8 @@ std::optional<BaseStep> Compactor::plan_expiry(Instant limit) const {
   const Instant expiry = std::min({std::max(limit, base.at()), retention_.expiry(stable),
                                    retention_.rollup() ? base.rollups.through : end_of_time});
   if (expiry < base.horizon + retention_.stride()) return {};
-  const std::size_t base_bytes = base_bytes_per_sensor * store_.sensor_tails->keys.size();
+  const std::size_t base_bytes =
+      base_bytes_per_sensor * store_.sensor_tails->keys.size() + base.checkpoint.latest.size();
   if (base_bytes > small_base_bytes && !retention_.is_pressed() &&
       expiry < base.horizon + expiry_put_off_max &&
       store_.index.weight_between(base.at(), expiry) < base_bytes) {
@@ -328,7 +329,6 @@ void Compactor::build(const BaseStep& step) {
           next.streams = store_.index.prefixes_through(next.at());
         }
         note_rewrite(next, first_stamp);
-        next.sensor_tails = *store_.sensor_tails;
         next.loose = still_loose();
         commit(std::move(*change), false);
       });
@@ -359,8 +359,6 @@ double Compactor::growth() const {
 void Compactor::adopt(Base offered, bool lacks_an_index) {
   const Base& own = *store_.base;
   CHECK(!busy_ && offered.at() >= own.at(), "a peer's base cannot be adopted");
-  Result<Checkpoint> checkpoint = Checkpoint::from(offered.checkpoint);
-  CHECK(checkpoint, "a base was not checked before it was adopted");
   for (const StreamPrefix& beneath : own.streams) {
     const auto found = std::ranges::find(offered.streams, beneath.stream, &StreamPrefix::stream);
     if (found == offered.streams.end()) offered.streams.push_back(beneath);
@@ -371,7 +369,7 @@ void Compactor::adopt(Base offered, bool lacks_an_index) {
   add_loose(offered, own.all_roots());
   busy_ = true;
   began_under_ = retention_.version();
-  commit({std::move(offered), std::move(*checkpoint), {}}, true);
+  commit({std::move(offered), {}, {}}, true);
 }
 
 std::optional<std::vector<FileRef>> Compactor::still_loose() const {
@@ -388,28 +386,39 @@ void Compactor::commit(BaseChange change, bool adopted) {
   grown->roots = next.roots;
   grown->kept = adopted ? next.kept : store_.base->kept;
   auto base = std::make_shared<Base>(std::move(next));
+  // What grows with the group is copied and decoded in the job.
+  auto checkpoint = std::make_shared<Checkpoint>(std::move(change.checkpoint));
+  auto tails = adopted ? std::make_shared<SensorTails>() : store_.sensor_tails;
   using Expired = Result<std::vector<FileRef>>;
   const Folder files = store_.all_files();
   run_on_files(
       store_.jobs, files,
       [folder = store_.folder, grown = Tree(files, grown), base, lapses = lapses(),
-       dropped = change.dropped]() mutable {
+       dropped = change.dropped, adopted, checkpoint, tails]() mutable {
+        if (adopted) {
+          Result<Checkpoint> decoded = Checkpoint::from(base->checkpoint);
+          CHECK(decoded, "a base was not checked before it was adopted");
+          *checkpoint = std::move(*decoded);
+          *tails = base->sensor_tails;
+        } else {
+          base->sensor_tails = *tails;
+        }
         Expired expired = drop_expired(*base, grown, lapses);
         add_loose(*base, dropped);
         expired ? add_loose(*base, *expired) : base->loose.reset();
         return std::pair(TwinFile(folder, base_name).save(serialize(*base)), std::move(expired));
       },
-      [this, base, adopted, dropped = change.dropped,
-       checkpoint = std::move(change.checkpoint)](std::pair<Result<>, Expired> saved) mutable {
+      [this, base, adopted, dropped = change.dropped, checkpoint,
+       tails = adopted ? tails : nullptr](std::pair<Result<>, Expired> saved) mutable {
         if (!saved.first) return store_.on_failed(saved.first.error());
         if (adopted) {
-          store_.sensor_tails = std::make_shared<SensorTails>(base->sensor_tails);
+          store_.sensor_tails = std::move(tails);
           ++store_.adoptions;
           store_.let_go.clear();
         }
         swept_ &= !adopted && saved.second;
         trouble_.clear();
-        store_.install(base, std::move(checkpoint));
+        store_.install(base, std::move(*checkpoint));
         if (saved.second) std::ranges::copy(*saved.second, std::back_inserter(dropped));
         tidy(std::move(dropped));
         on_installed_();
