@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cstring>
+#include <ranges>
 #include <utility>
 
 #include "base/columns.h"
@@ -34,9 +35,18 @@ void gather(const std::vector<T>& from, std::span<const std::uint32_t> rows, std
   });
 }
 
-auto intern_all(Records& into, const Records& from) {
-  boost::container::small_vector<std::uint32_t, 8> indexes;
-  for (const Layout& layout : from.layouts) indexes.push_back(into.intern(layout));
+// The index in `into` of each layout that those rows have. One that they lack may be far larger
+// than they are, so it is not copied.
+template <class Rows>
+auto intern_used(Records& into, const Records& from, const Rows& rows) {
+  boost::container::small_vector<std::uint32_t, 8> indexes(from.layouts.size(),
+                                                           from.layouts.size() == 1 ? 1 : 0);
+  if (indexes.size() > 1) {
+    for (const std::size_t row : rows) indexes[from.layout[row]] = 1;
+  }
+  for (std::size_t layout = 0; layout < indexes.size(); ++layout) {
+    if (indexes[layout] != 0) indexes[layout] = into.intern(from.layouts[layout]);
+  }
   return indexes;
 }
 
@@ -117,7 +127,7 @@ void Records::append(const Records& from, std::size_t first, std::size_t last) {
     const auto* source = (from.*column).data();
     (this->*column).insert((this->*column).end(), source + first, source + last);
   });
-  const auto indexes = intern_all(*this, from);
+  const auto indexes = intern_used(*this, from, std::views::iota(first, last));
   extend(layout, last - first, [&](std::size_t i) { return indexes[from.layout[first + i]]; });
   const std::size_t shift = values.size() - from.offset[first];
   extend(offset, last - first, [&](std::size_t i) { return from.offset[first + i] + shift; });
@@ -128,7 +138,7 @@ void Records::append(const Records& from, std::size_t first, std::size_t last) {
 void Records::append(const Records& from, std::span<const std::uint32_t> rows) {
   if (rows.empty()) return;
   for_each_plain_column([&](auto column) { gather(from.*column, rows, this->*column); });
-  const auto indexes = intern_all(*this, from);
+  const auto indexes = intern_used(*this, from, rows);
   if (indexes.size() == 1) return append_alike(*this, from, rows, indexes[0]);
 
   extend(layout, rows.size(), [&](std::size_t i) { return indexes[from.layout[rows[i]]]; });

@@ -94,12 +94,14 @@ PackedRecords::Place append(const ScanPage& page, PackedRecords::Place from, std
   const std::size_t size = page.records.size_of_values(from.row, count);
   const PackedRecords::Place to = extend(records, count, size);
   page.records.unpack(from, count, records, to);
-  std::vector<std::uint32_t> numbers;
-  numbers.reserve(page.records.layouts.size());
-  for (const Layout& layout : page.records.layouts) numbers.push_back(records.intern(layout));
-  if (numbers.size() > 1 || numbers[0] != 0) {
-    for (std::uint32_t& layout : std::span(records.layout).subspan(to.row))
-      layout = numbers[layout];
+  const std::vector<Layout>& layouts = page.records.layouts;
+  if (layouts.size() > 1 || records.intern(layouts[0]) != 0) {
+    std::vector<std::optional<std::uint32_t>> numbers(layouts.size());
+    for (std::uint32_t& layout : std::span(records.layout).subspan(to.row)) {
+      std::optional<std::uint32_t>& number = numbers[layout];
+      if (!number) number = records.intern(layouts[layout]);
+      layout = *number;
+    }
   }
   if (!page.reasons.empty()) {
     const auto reasons = std::span(page.reasons).subspan(from.row, count);
@@ -108,10 +110,23 @@ PackedRecords::Place append(const ScanPage& page, PackedRecords::Place from, std
   return {from.row + count, from.values + size};
 }
 
-std::size_t rows_in_a_page(const std::vector<Layout>& layouts) {
+std::size_t widest_of(const std::vector<Layout>& layouts) {
   std::size_t size = 1;
   for (const Layout& layout : layouts) size = std::max(size, size_of(layout));
-  return std::clamp<std::size_t>(page_bytes_max / size, 1, page_rows_max);
+  return size;
+}
+
+// Of the next so many. Each counts with its own size, so that one wide sensor does not make every
+// page short.
+template <class SizeOf>
+std::size_t rows_in_a_page(std::size_t left, std::size_t widest, SizeOf size_of_next) {
+  const std::size_t most = std::min(left, page_rows_max);
+  if (most * widest <= page_bytes_max) return most;
+  std::size_t rows = 1;
+  for (std::size_t bytes = size_of_next(0);
+       rows < most && (bytes += size_of_next(rows)) <= page_bytes_max;)
+    ++rows;
+  return rows;
 }
 
 void clear(RecordPage& page) {
@@ -240,9 +255,14 @@ RecordPage& WindowDecoder::add_page() {
 // The parts as they lie.
 Result<> WindowDecoder::add_unordered(const ScanWindow& window) {
   for (const auto& [page, first, count] : window.parts) {
-    const std::size_t step = rows_in_a_page(page->records.layouts);
-    for (PackedRecords::Place next = first; next.row < first.row + count;)
-      next = append(*page, next, std::min(step, first.row + count - next.row), add_page());
+    const PackedRecords& records = page->records;
+    const std::size_t widest = widest_of(records.layouts);
+    for (PackedRecords::Place next = first; next.row < first.row + count;) {
+      const std::size_t rows = rows_in_a_page(
+          first.row + count - next.row, widest,
+          [&](std::size_t nth) { return records.size_of_values(next.row + nth, 1); });
+      next = append(*page, next, rows, add_page());
+    }
   }
   Records* open = nullptr;
   return decode_listed(window, true, [&](const DecodedRun& run) -> Result<> {
@@ -254,9 +274,12 @@ Result<> WindowDecoder::add_unordered(const ScanWindow& window) {
 }
 
 void WindowDecoder::add_ordered(const RecordPage& all) {
-  const std::size_t step = rows_in_a_page(all.records.layouts);
+  const std::size_t widest = widest_of(all.records.layouts);
   for (std::span<const std::uint32_t> left = order_.rows(); !left.empty();) {
-    const std::span<const std::uint32_t> rows = left.first(std::min(step, left.size()));
+    const std::span<const std::uint32_t> rows =
+        left.first(rows_in_a_page(left.size(), widest, [&](std::size_t nth) {
+          return all.records.values_of(left[nth]).size();
+        }));
     RecordPage& page = add_page();
     page.records.append(all.records, rows);
     for (std::size_t i = 0; !all.reasons.empty() && i < rows.size(); ++i)
