@@ -5,6 +5,7 @@
 
 #include "admin/admin.h"
 #include "base/fail.h"
+#include "client/abandonment.h"
 #include "client/read_options.h"
 #include "client/reader_loops.h"
 #include "reader/gaps.h"
@@ -23,9 +24,19 @@ constexpr Instant last_instant = end_of_time - 1ns;
 // Runs an asynchronous call, and waits for what it gives its callback.
 template <class T, class Start>
 std::future<Result<T>> launch(Start start) {
-  auto promise = std::make_shared<std::promise<Result<T>>>();
-  auto future = promise->get_future();
-  start([promise](Result<T> result) { promise->set_value(std::move(result)); });
+  struct Outcome {
+    void give(Result<T> result) {
+      if (!is_given.test_and_set()) promise.set_value(std::move(result));
+    }
+
+    std::promise<Result<T>> promise;
+    std::atomic_flag is_given;
+    Abandonment::GiveUp give_up = [this](Error why) { give(fail(std::move(why))); };
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  auto future = outcome->promise.get_future();
+  Abandonment::cover({outcome, &outcome->give_up});
+  start([outcome](Result<T> result) { outcome->give(std::move(result)); });
   return future;
 }
 

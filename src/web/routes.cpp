@@ -51,8 +51,8 @@ constexpr std::array health_routes{
 };
 
 Result<> run_read(const Route& route, Call& call) {
-  const Allowance::Share turn = TRY(call.site.reads_in_progress.take(call.response.guest_name));
-  return route.run(call);
+  return call.site.read_turns.run(call.site.reads_in_progress, call.response,
+                                  [&] { return route.run(call); });
 }
 
 Result<> run(std::string_view path, Call& call) {

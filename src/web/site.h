@@ -8,6 +8,7 @@
 #include "admin/survey.h"
 #include "freezeframe/extent.h"
 #include "web/allowance.h"
+#include "web/read_turns.h"
 #include "web/writers.h"
 
 namespace freezeframe::web {
@@ -61,6 +62,7 @@ class Site {
 
   // Each holds a thread, and perhaps a whole picture as text.
   Allowance reads_in_progress{256, "reads are in progress already"};
+  ReadTurns read_turns;
   // Each holds its body, and perhaps a gateway with its threads.
   Allowance writes_in_progress{32, "writes are in progress already"};
   Allowance exports_in_progress{4, "exports are in progress already"};
