@@ -7,6 +7,7 @@
 #include "command.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
+#include "runtime/threads.h"
 #include "web/routes.h"
 #include "web/server.h"
 
@@ -35,16 +36,16 @@ Result<std::string> default_slot(const Address& address, const std::filesystem::
   return slot;
 }
 
+[[noreturn]] void exit_with(const Result<>& outcome) {
+  if (!outcome) std::cerr << fmt::format("freezeframe: {}\n", outcome.error().message);
+  std::_Exit(outcome ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
 // A clean stop leaves no span that may be lost. The server's threads never end, so none is awaited.
 [[noreturn]] void tend_spool(web::Site& site, const bench::Interruptions& interruptions) {
-  std::thread([&site] {
-    while (!site.writers.resume(site.admin())) std::this_thread::sleep_for(1s);
-  }).detach();
   while (interruptions.sleep(1h)) {
   }
-  const Result<> finished = site.writers.finish();
-  if (!finished) std::cerr << fmt::format("freezeframe: {}\n", finished.error().message);
-  std::_Exit(finished ? EXIT_SUCCESS : EXIT_FAILURE);
+  exit_with(site.writers.finish());
 }
 
 Result<> run(Options options) {
@@ -74,7 +75,13 @@ Result<> run(Options options) {
   }
   if (has_spool) {
     start_logging();
-    std::thread([&] { tend_spool(site, *interruptions); }).detach();
+    // Nothing is destroyed from here on, since a thread may be using it.
+    const auto resume = [&site] {
+      while (!site.writers.resume(site.admin())) std::this_thread::sleep_for(1s);
+    };
+    Result<> started = start_detached([&] { tend_spool(site, *interruptions); });
+    if (started) started = start_detached(resume);
+    if (!started) exit_with(started);
   }
   server.run(std::bind_front(web::route, std::ref(site)));
 }

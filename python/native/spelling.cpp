@@ -4,6 +4,8 @@
 #include <numeric>
 #include <thread>
 
+#include "runtime/threads.h"
+
 namespace freezeframe::python {
 namespace {
 
@@ -19,8 +21,7 @@ constexpr std::size_t threads_max = 8;
 
 void side_by_side(std::size_t parts, const std::function<void(std::size_t)>& work) {
   std::vector<std::future<void>> others;
-  for (std::size_t part = 1; part < parts; ++part)
-    others.push_back(std::async(std::launch::async, work, part));
+  for (std::size_t part = 1; part < parts; ++part) others.push_back(in_background(work, part));
   work(0);
   for (std::future<void>& other : others) other.get();
 }

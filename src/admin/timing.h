@@ -37,6 +37,9 @@ constexpr Duration agreement_pause = 4 * poll_pause;
 // A node's disk may be busy, but another replica can be asked instead.
 constexpr Duration chunk_patience = 10s;
 
+// On a narrow link, a long answer stops for this long while TCP mends a loss.
+constexpr Duration chunk_stall_max = 1s;
+
 // For a group to get a replica that answers.
 constexpr Duration replica_patience = 2 * chunk_patience;
 constexpr Duration retry_copy_after = 10 * poll_pause;

@@ -43,6 +43,23 @@ constexpr NodeId node_of(Peer peer) { return static_cast<NodeId>(peer); }
 
 struct Message;
 
+// How the last long message from a peer has been getting on. On a narrow link one may take seconds,
+// and its sender is not silent meanwhile.
+struct Inflow {
+  Uptime since = long_ago;  // When its first bytes came,
+  Uptime at = long_ago;     // and its latest.
+  double bytes_per_second = 0;
+  std::size_t size = 0;
+
+  // The latest bytes of such a message from any other node that this process has dialled, and the
+  // best rate of those lately. They show whether what is narrow is this end of the link.
+  Uptime others_at = long_ago;
+  double others_bytes_per_second = 0;
+
+  // As `at`, but only if the message is so slow that others may well be waiting behind it.
+  Uptime arriving_at() const { return at - since >= 10ms ? at : long_ago; }
+};
+
 class Network {
  public:
   virtual ~Network() = default;
@@ -50,6 +67,9 @@ class Network {
   // Never blocks and never calls back. The message may be lost, repeated, delayed or reordered.
   // A node may send to itself. Sending to a node dials it if need be.
   virtual void send(Peer to, const Message& message) = 0;
+
+  // A hint. It may look at every connection, so ask only when a peer seems silent.
+  virtual Inflow inflow(Peer /*from*/) const { return {}; }
 };
 
 // A state machine. One thread makes all calls, and runs the `done` of its jobs.

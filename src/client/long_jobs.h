@@ -5,6 +5,7 @@
 #include <future>
 #include <list>
 #include <mutex>
+#include <thread>
 
 namespace freezeframe::reads {
 
@@ -18,8 +19,13 @@ class LongJobs {
   void close();
 
  private:
+  struct Running {
+    std::future<void> ended;
+    std::jthread thread;
+  };
+
   std::mutex mutex_;
-  std::list<std::future<void>> running_;
+  std::list<Running> running_;
   bool closed_ = false;
 };
 

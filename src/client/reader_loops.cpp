@@ -4,6 +4,7 @@
 #include "client/timing.h"
 #include "reader/router.h"
 #include "runtime/clock.h"
+#include "runtime/threads.h"
 #include "wire/message.h"
 
 namespace freezeframe::reads {
@@ -93,7 +94,7 @@ Result<> ReaderLoops::start(const ClusterFile& cluster, std::size_t count) {
     auto loop = TRY(EventLoop::create(cluster, {.role = Role::reader}));
     shards_.push_back(std::make_unique<Shard>(std::move(loop), collectors));
   }
-  refresher_ = std::thread([this] { serve_refreshes(); });
+  refresher_ = TRY(start_thread([this] { serve_refreshes(); }));
   return {};
 }
 

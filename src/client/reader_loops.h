@@ -43,7 +43,7 @@ class ReaderLoops final : public Dispatcher {
   std::condition_variable changed_;
   std::vector<std::function<void()>> refreshes_;
   bool closing_ = false;
-  std::thread refresher_;
+  std::jthread refresher_;
 };
 
 }  // namespace freezeframe::reads

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "runtime/scheduling.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::reads {
 namespace {
@@ -59,14 +60,15 @@ class WindowLine {
       job.is_ready = true;
       return;
     }
-    job.outcome = std::async(std::launch::async, [this, &job, window = std::move(window)] {
-      const absl::Cleanup tell = [&] {
-        job.is_ready = true;
-        bell_->ring();
-      };
-      runtime::yield_to_live_path(0);
-      return job.work->prepare(window);
-    });
+    job.outcome = in_background(
+        [this, &job, window = std::move(window), caller = std::this_thread::get_id()] {
+          const absl::Cleanup tell = [&] {
+            job.is_ready = true;
+            bell_->ring();
+          };
+          if (std::this_thread::get_id() != caller) runtime::yield_to_live_path(0);
+          return job.work->prepare(window);
+        });
   }
 
   Result<> deliver() {

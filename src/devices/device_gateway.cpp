@@ -8,6 +8,7 @@
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
 #include "runtime/scheduling.h"
+#include "runtime/threads.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
@@ -91,8 +92,8 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
                                                 self->trace_.get());
   self->doubts_ = std::make_unique<DoubtedValues>(self->former_->waiting_folders(), *self->feed_);
   self->opened_ = steady_now();
-  self->keeper_ =
-      std::jthread([gateway = self.get()](const std::stop_token& stop) { gateway->keep(stop); });
+  self->keeper_ = TRY(
+      start_thread([gateway = self.get()](const std::stop_token& stop) { gateway->keep(stop); }));
   return self;
 }
 

@@ -3,6 +3,7 @@
 #include "base/fail.h"
 #include "devices/timing.h"
 #include "directory/origins.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::devices {
 
@@ -15,7 +16,7 @@ bool GapCheck::finds_none(Instant from, Instant to) {
     if (!may_pass) has_none_ = found.value_or(false);
   }
   if (std::exchange(span_, {from, to}) != std::pair(from, to)) has_none_.reset();
-  if (!has_none_) reading_ = std::async(std::launch::async, &GapCheck::read, this, from, to);
+  if (!has_none_) reading_ = in_background(&GapCheck::read, this, from, to);
   return has_none_.value_or(false);
 }
 

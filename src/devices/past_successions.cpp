@@ -5,6 +5,7 @@
 #include "formats/recording.h"
 #include "reader/choice.h"
 #include "runtime/monitoring/log.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -57,7 +58,7 @@ void PastSuccessions::step(const Catalog& catalog) {
     sensors_seen_ = dataset->sensors.held();
     look_every_ = timing::look_for_successors_min;
   } else {
-    reading_ = std::async(std::launch::async, &PastSuccessions::read_orders, this, std::move(sets));
+    reading_ = in_background(&PastSuccessions::read_orders, this, std::move(sets));
   }
 }
 

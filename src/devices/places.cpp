@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/fail.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -50,7 +51,11 @@ std::future<Result<Places>> look_up_places(const DeviceSettings& settings, std::
   const auto is_name = [](const auto& address) { return address && !resolve_numeric(*address); };
   if (std::ranges::any_of(std::array{settings.address, settings.listen, settings.from}, is_name)) {
     // A name server may take half a minute, which neither other devices nor a stop should wait for.
-    std::thread(std::move(task)).detach();
+    if (const Result<> started = start_detached(std::move(task)); !started) {
+      std::promise<Result<Places>> refusal;
+      refusal.set_value(fail(started.error()));
+      return refusal.get_future();
+    }
   } else {
     task();
   }

@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "formats/parallel.h"
+#include "runtime/threads.h"
 #include "text/gap_printer.h"
 #include "text/json_line.h"
 #include "text/record_printer.h"
@@ -63,7 +64,7 @@ class CsvWriter {
  private:
   Result<> start_next() {
     if (writing_.valid()) TRY(writing_.get());
-    writing_ = std::async(std::launch::async, &CsvWriter::write, this, std::exchange(waiting_, {}));
+    writing_ = in_background(&CsvWriter::write, this, std::exchange(waiting_, {}));
     return {};
   }
 

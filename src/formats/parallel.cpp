@@ -18,7 +18,11 @@ void for_each_in_parallel(std::size_t count, const std::function<void(std::size_
   std::vector<std::future<void>> others;
   while (others.size() + 1 <
          std::min<std::size_t>(count, std::min(CPU_COUNT(&cores), threads_max))) {
-    others.push_back(std::async(std::launch::async, work));
+    try {
+      others.push_back(std::async(std::launch::async, work));
+    } catch (const std::system_error&) {
+      break;  // At the limit on tasks, fewer share the work.
+    }
   }
   work();
   for (auto& other : others) other.get();

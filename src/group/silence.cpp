@@ -104,6 +104,22 @@ void Silence::on_batch(StreamId stream, Sign sign) {
   }
 }
 
+std::vector<StreamId> Silence::overdue() const {
+  std::vector<StreamId> streams;
+  for (const auto& [stream, entry] : streams_) {
+    if (entry.spell.length > entry.rest + deaf_after / 2) streams.push_back(stream);
+  }
+  return streams;
+}
+
+bool Silence::on_bytes(StreamId stream, Duration ago) {
+  Entry& entry = streams_.find(stream)->second;
+  if (entry.stuck_by_own_fault || ago >= entry.spell.length) return false;
+  entry.spell = {ago, std::min(entry.spell.in_touch, ago)};
+  if (!entry.deaf_for) entry.heard_at = state_.running - ago;
+  return true;
+}
+
 void Silence::on_rest(StreamId stream, Duration rest) {
   if (const auto found = streams_.find(stream); found != streams_.end())
     found->second.rest = std::clamp<Duration>(rest, 0ns, timing::rest_max);

@@ -54,6 +54,13 @@ class Silence {
   // comes for a while is what an overloaded link had queued: repeats, and batches beyond a gap.
   void on_batch(StreamId stream, Sign sign);
 
+  // The streams that have had no batch for longer than is usual.
+  std::vector<StreamId> overdue() const;
+
+  // Bytes of a slow message came from its writer so long ago. Its batches are behind that one.
+  // Returns whether that shortens its silence.
+  bool on_bytes(StreamId stream, Duration ago);
+
   // As in `Append::rest`. A rest ends early for a reader who waits for the stream to seal `at`.
   void on_rest(StreamId stream, Duration rest);
   void on_awaited(Instant at, Instant clock);

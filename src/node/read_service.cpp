@@ -20,6 +20,10 @@ namespace {
 
 using Outcome = ReadReply::Outcome;
 
+// A shorter answer is simply sent again. Of the longer, so many fill every queue on their way.
+constexpr std::size_t long_answer_bytes = 16 << 10;
+constexpr std::size_t long_answers_max = 4096;
+
 Duration slack_of(const Read& read) {
   return std::clamp<Duration>(read.slack, 0ms, timing::slack_max);
 }
@@ -48,15 +52,18 @@ Bytes shareable_form(const Query& query) {
   return whole ? serialize(*picture) : Bytes();
 }
 
-// A message that is too large would be dropped, and the reader would ask for it again and again.
-Result<QueryAnswer> if_it_fits(Result<QueryAnswer> answer) {
-  if (!answer) return answer;
-  const auto* picture = std::get_if<PictureAnswer>(&answer->body);
+std::size_t bytes_of(const QueryAnswer& answer) {
+  if (const auto* picture = std::get_if<PictureAnswer>(&answer.body))
+    return picture->records.size();
   Bytes copied;
   std::vector<codec::Splice> splices;
   codec::Writer writer(copied, &splices);
-  if (picture == nullptr) writer.put(*answer);
-  const std::size_t size = picture != nullptr ? picture->records.size() : writer.size();
+  writer.put(answer);
+  return writer.size();
+}
+
+// A message that is too large would be dropped, and the reader would ask for it again and again.
+Result<QueryAnswer> if_it_fits(Result<QueryAnswer> answer, std::size_t size) {
   if (size <= message_size_max - page_values_max) return answer;
   return fail(
       ErrorCode::usage,
@@ -136,6 +143,12 @@ void ReadService::on_message(Peer from, ReadMessage&& message, Now now) {
   if (revision) read->provisional = false;
   if (!context_.replica.verified()) {
     return refuse(ticket, ErrorCode::unavailable, "it is catching up after a restart");
+  }
+  if (read->reminder != 0 && std::ranges::count(long_answers_, std::pair(from, read->id)) > 0) {
+    RARE_PATH("read: a long answer is not sent again");
+    ReadReply receipt = reply_to(ticket, Outcome::working);
+    receipt.answered_before = read->reminder;
+    return send(from, std::move(receipt));
   }
   if (read->provisional || read->alone) crowd_.on_live_read(from, read->alone, now_);
   if (read->alone && ticket.at <= now.wall) {
@@ -355,7 +368,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
     const Settings& settings = context_.replica.current()->settings;
     reply.answer->labels_version = settings.labels_version;
     reply.answer->omissions_version = settings.omissions_version;
-    return send_answer(ticket.peer, std::move(reply), read.alone);
+    return send_answer(ticket.peer, std::move(reply), read.alone, last_.bytes);
   }
   const std::pair job(ticket, reply.outcome);
   const std::size_t bytes = bytes_in(read.query);
@@ -392,7 +405,8 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
                  alone = read.alone, reply = std::move(reply)](Result<QueryAnswer> answer) mutable {
       running_.erase(job);
       running_bytes_ -= bytes;
-      answer = if_it_fits(std::move(answer));
+      const std::size_t size = answer ? bytes_of(*answer) : 0;
+      answer = if_it_fits(std::move(answer), size);
       if (!answer && answer.error().code == ErrorCode::expired) {
         const Result<> sure = context_.replica.check_has_expired(
             context_.history.missing_of(span, with_late_view), now_);
@@ -408,7 +422,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
           answer->revision = span.to + 1ns;
       }
       if (!shareable.empty())
-        last_ = {std::move(shareable), reply.term, now_ + timing::combining_lasts, *answer};
+        last_ = {std::move(shareable), reply.term, now_ + timing::combining_lasts, *answer, size};
       if (auto* page = std::get_if<RangeAnswer>(&answer->body)) {
         page->absences = std::move(beside.absences);
         page->until_record = std::move(beside.until_record);
@@ -417,7 +431,7 @@ void ReadService::run_query(const Ticket& ticket, Read& read, ReadReply reply) {
         turns_.on_page_sent(job.first.peer, !page->next && !is_piece, now_);
       }
       reply.answer = std::move(*answer);
-      send_answer(job.first.peer, std::move(reply), alone);
+      send_answer(job.first.peer, std::move(reply), alone, size);
     };
     if (auto* asked = std::get_if<PictureQuery>(&read.query);
         asked != nullptr && asked->lists_arrivals && asked->sensors) {
@@ -517,7 +531,9 @@ bool ReadService::may_give_proxy(const Epoch& epoch) const {
          context_.replica.follows_askers();
 }
 
-void ReadService::send_answer(Peer to, ReadReply&& reply, bool alone) {
+void ReadService::send_answer(Peer to, ReadReply&& reply, bool alone, std::size_t bytes) {
+  if (bytes >= long_answer_bytes) long_answers_.emplace_back(to, reply.id);
+  if (long_answers_.size() > long_answers_max) long_answers_.pop_front();
   const auto* picture = std::get_if<PictureAnswer>(&reply.answer->body);
   if (alone) crowd_.on_answer(picture != nullptr ? picture->records.size() : 0, now_);
   send(to, std::move(reply));

@@ -1,6 +1,7 @@
 // Answers reads for one replica (D7), and parks those whose instant it has not reached (P6).
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -69,6 +70,7 @@ class ReadService {
     Term term;
     Uptime until;
     QueryAnswer answer;
+    std::size_t bytes = 0;
   };
 
   bool answer_if_ready(const Ticket& ticket, Read& read);
@@ -91,7 +93,7 @@ class ReadService {
   ReadReply reply_to(const Ticket& ticket, ReadReply::Outcome outcome) const;
   void refuse(const Ticket& ticket, ErrorCode code, std::string why);
   bool may_give_proxy(const Epoch& epoch) const;
-  void send_answer(Peer to, ReadReply&& reply, bool alone);
+  void send_answer(Peer to, ReadReply&& reply, bool alone, std::size_t bytes);
   void send(Peer to, ReadReply&& reply);
 
   ServiceContext context_;
@@ -116,6 +118,7 @@ class ReadService {
   std::map<Peer, std::size_t> parked_bytes_of_;
   std::set<std::pair<Ticket, ReadReply::Outcome>> running_;  // The History bounds their number.
   std::size_t running_bytes_ = 0;
+  std::deque<std::pair<Peer, ReadId>> long_answers_;  // The latest that were sent.
 };
 
 }  // namespace freezeframe

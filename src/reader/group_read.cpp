@@ -15,6 +15,10 @@ using Outcome = ReadReply::Outcome;
 // A replica that is about to answer is enough. One that is waiting could pause, so it takes two.
 constexpr int promise_needed = 2;
 
+// Connections that share a link get uneven parts of it, but seldom less than one in so many of the
+// best.
+constexpr int share_of_a_link_min = 16;
+
 // Rows say nothing of the late log, so no other read can take the fast path.
 bool is_of_final_view(const Query& query) {
   return !revision_of(query) && !std::holds_alternative<LateQuery>(query);
@@ -43,6 +47,12 @@ void GroupRead::on_reply(NodeId from, ReadReply&& reply, Now now) {
   const auto found = std::ranges::find(legs_, from, &Leg::node);
   if (found == legs_.end() || found->state == Leg::State::idle) return;
   Leg& leg = *found;
+  if (reply.answered_before != 0) {
+    if (leg.state == Leg::State::replied || reply.answered_before <= leg.last_in_earnest) return;
+    RARE_PATH("read: a long answer was lost");
+    leg.has_lost_answer = true;
+    return send(leg, now);
+  }
   if (!leg.provisional() && !leg.alone && !terms_.first_choice && leg.silent_since != never) {
     link_.note_round_trip(now.steady - leg.silent_since);
   }
@@ -263,7 +273,7 @@ bool GroupRead::is_third_asked(const Leg& leg) const {
          std::ranges::count_if(legs_, tells) >= 2;
 }
 
-void GroupRead::send(const Leg& leg, Now now) {
+void GroupRead::send(Leg& leg, Now now) {
   Read read{.id = id_,
             .query = leg.notice_only() ? Query(PictureQuery{at_}) : question_.query,
             .wait = std::max(terms_.deadline, now.steady) - now.steady,
@@ -276,6 +286,12 @@ void GroupRead::send(const Leg& leg, Now now) {
             .clock = terms_.relayed ? end_of_time : now.wall,
             .alone = leg.alone,
             .others_hurry = is_third_asked(leg)};
+  ++leg.sends;
+  if (leg.repeated && !leg.notice_only() && !std::exchange(leg.has_lost_answer, false)) {
+    read.reminder = leg.sends;
+  } else {
+    leg.last_in_earnest = leg.sends;
+  }
   if (leg.provisional() && !saving_.spare) read.proxy_for = link_.token();
   if (saving_.subscribes && leg.provisional()) read.subscription = link_.subscribe(leg.node, now);
   network_.send(peer_of(leg.node), {question_.group, ReadMessage(std::move(read)), question_.life});
@@ -471,14 +487,37 @@ void GroupRead::advance_each(const Nodes& nodes, Now now) {
   for (const NodeId node : nodes) ask(leg_of(node), request, now);
 }
 
+// Whether its answer is coming, or is behind others that are, as fast as the reader's own link
+// allows. Another replica's would then only share that link. If it may be the replica's end that is
+// narrow, another is asked, and shows which it is.
+bool GroupRead::is_arriving(const Leg& leg, Now now) {
+  if (!leg.on_its_way()) return false;
+  const Inflow inflow = network_.inflow(peer_of(leg.node));
+  if (inflow.arriving_at() == long_ago) return false;
+  const bool is_page = std::holds_alternative<RangeQuery>(question_.query) ||
+                       std::holds_alternative<LateQuery>(question_.query);
+  const bool keeps_up =
+      inflow.others_bytes_per_second > 0
+          ? inflow.bytes_per_second * share_of_a_link_min >= inflow.others_bytes_per_second
+          : is_page && inflow.bytes_per_second * (timing::lone_page_takes_max / 1s) >=
+                           static_cast<double>(inflow.size);
+  if (!keeps_up) return false;
+  const Uptime crowded_out_until =
+      std::min(inflow.others_at + timing::hedge_delay_max, inflow.at + timing::crowded_out_max);
+  return !reached(std::min(std::max(inflow.at + timing::backoff_max, crowded_out_until),
+                           now.steady + timing::hedge_delay_max),
+                  now);
+}
+
 // How much a replica that was asked for a final answer can be counted on.
 int GroupRead::promise_of(const Leg& leg, Now now) {
-  if (leg.refusal || works_too_long(leg, now)) return 0;
+  if (leg.refusal) return 0;
+  if (works_too_long(leg, now)) return is_arriving(leg, now) ? promise_needed : 0;
   if (leg.state == Leg::State::parked) return promise_needed / 2;
   if (leg.state == Leg::State::working) return promise_needed;
   if (leg.silent_since == never) return 0;
   const Duration delay = terms_.first_choice ? timing::hedge_delay_max : link_.hedge_delay();
-  const bool overdue = reached(leg.silent_since + delay + leeway_, now);
+  const bool overdue = reached(leg.silent_since + delay + leeway_, now) && !is_arriving(leg, now);
   hedged_ |= overdue;
   return overdue ? 0 : promise_needed;
 }

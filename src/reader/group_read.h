@@ -93,6 +93,9 @@ class GroupRead {
     Uptime repeat_at = never;
     Duration backoff{};
     bool repeated = false;
+    std::uint32_t sends = 0;
+    std::uint32_t last_in_earnest = 0;  // The last of those that was no mere reminder.
+    bool has_lost_answer = false;
     bool alone = false;            // As in a Read. It is silent only once its answer is due.
     std::optional<Error> refusal;  // Stands until it replies otherwise.
     Uptime working_since = never;  // Likewise.
@@ -123,7 +126,7 @@ class GroupRead {
   void ask(Leg& leg, Request request, Now now);
   bool awaits_news(NodeId node, Now now) const;
   bool is_third_asked(const Leg& leg) const;
-  void send(const Leg& leg, Now now);
+  void send(Leg& leg, Now now);
   bool reached(Uptime when, Now now);
 
   bool fast_path_failed(Now now);
@@ -139,6 +142,7 @@ class GroupRead {
   void ask_alone(Now now);
   void advance_plain(Now now);
   void advance_each(const Nodes& nodes, Now now);
+  bool is_arriving(const Leg& leg, Now now);
   int promise_of(const Leg& leg, Now now);
   Leg* best_unasked();
 

@@ -71,8 +71,16 @@ bool GroupRead::hopeless(Now now) {
     }
   }
   // A replica's refusal leaves at the deadline, and needs time to get here.
-  return reached(std::max(terms_.deadline + timing::last_word_of_two, last_progress_ + patience()),
-                 now);
+  if (!reached(std::max(terms_.deadline + timing::last_word_of_two, last_progress_ + patience()),
+               now))
+    return false;
+  // Bytes that are arriving are not silence.
+  Uptime heard_at = long_ago;
+  for (const Leg& leg : legs_) {
+    if (leg.on_its_way() && now.steady < leg.stalled_at)
+      heard_at = std::max(heard_at, network_.inflow(peer_of(leg.node)).arriving_at());
+  }
+  return reached(heard_at + timing::crowded_out_max, now);
 }
 
 Error GroupRead::unstable() const {

@@ -15,6 +15,7 @@ constexpr std::size_t run_bytes_in_all_pages = 40 << 20;
 
 // The first pages are small, since every one of them must come before any record is given.
 constexpr std::uint32_t first_page_records = 1 << 12;
+constexpr std::uint32_t first_run_page_bytes = 1 << 20;
 
 // A block of the usual size fits.
 constexpr std::uint32_t run_page_bytes = 6 << 20;
@@ -44,8 +45,10 @@ std::shared_ptr<Scan> Scan::start(Gatherer& gatherer, Query query, std::function
   const ReadTerms terms = renew();
   auto scan = std::make_shared<Scan>(gatherer, std::move(renew), manner);
   range_of(query).records_max = first_page_records;
-  if (auto* range = std::get_if<RangeQuery>(&query); range != nullptr && range->run_bytes_max == 0)
-    range->run_bytes_max = run_page_bytes;
+  if (auto* range = std::get_if<RangeQuery>(&query)) {
+    scan->run_bytes_max_ = range->run_bytes_max != 0 ? range->run_bytes_max : run_page_bytes;
+    range->run_bytes_max = std::min(scan->run_bytes_max_, first_run_page_bytes);
+  }
   gatherer.gather(std::move(query), terms, scan);
   return scan;
 }
@@ -122,7 +125,7 @@ void Scan::on_page(std::size_t feed, const ScanFeed::Request& request,
 void Scan::top_up(std::size_t feed, std::vector<Asker::Task>& tasks) {
   const std::size_t shares = scans_running() * feeds_.size();
   const ScanFeed::Allowance allowance{records_in_all_pages / shares,
-                                      run_bytes_in_all_pages / shares};
+                                      run_bytes_in_all_pages / shares, run_bytes_max_};
   while (!error_) {
     const std::optional<ScanFeed::Request> request = feeds_[feed].next_request(allowance);
     if (!request) return;

@@ -70,6 +70,7 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   const std::shared_ptr<const void> ticket_;
   std::function<ReadTerms()> renew_;
   const ScanManner manner_;
+  std::uint32_t run_bytes_max_ = 0;
 
   std::vector<bool> left_out_;  // By sensor. It is set only while no page is on its way.
 

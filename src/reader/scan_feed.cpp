@@ -63,7 +63,7 @@ std::shared_ptr<const ScanPage> ScanFeed::take_next() {
 std::optional<ScanFeed::Request> ScanFeed::next_request(const Allowance& allowance) {
   RangeQuery& whole = range_of(question_.query);
   const std::size_t run_bytes =
-      std::min<std::size_t>(whole.run_bytes_max, std::max(allowance.run_bytes, run_bytes_min));
+      std::min<std::size_t>(allowance.page_bytes, std::max(allowance.run_bytes, run_bytes_min));
   const std::size_t depth =
       has_runs_ ? std::clamp<std::size_t>(allowance.run_bytes / run_bytes, 1, depth_) : 1;
   auto piece = pieces_.begin();

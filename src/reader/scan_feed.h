@@ -31,6 +31,7 @@ class ScanFeed {
   struct Allowance {
     std::size_t records = 0;
     std::size_t run_bytes = 0;
+    std::size_t page_bytes = 0;  // Of runs, in one page.
   };
 
   // Its first piece is all of that question, which has been asked.

@@ -1,7 +1,5 @@
 #include "runtime/event_loop.h"
 
-#include <thread>
-
 #include "runtime/clock.h"
 #include "runtime/lock_watch.h"
 #include "runtime/monitoring/event_ring.h"
@@ -9,6 +7,7 @@
 #include "runtime/network/socket.h"
 #include "runtime/network/transport.h"
 #include "runtime/scheduling.h"
+#include "runtime/threads.h"
 #include "runtime/timing.h"
 #include "runtime/worker_threads.h"
 
@@ -52,9 +51,15 @@ class EventLoop::State final : public Network {
     transport.send(to, message);
   }
 
+  Inflow inflow(Peer from) const override { return transport.inflow(from); }
+
   Now now() const {
     const Now real = real_now();
     return hooks.wall_clock ? Now{hooks.wall_clock(real.wall), real.steady} : real;
+  }
+
+  void give_thread(Machine* machine) {
+    std::call_once(thread_told, [&] { machine_for_thread.set_value(machine); });
   }
 
   void run(Machine& machine) {
@@ -68,6 +73,7 @@ class EventLoop::State final : public Network {
       due = take_turns();
       transport.flush();
       if (ring) ring->add({.time = now().wall, .step = EventRing::Step::flushed});
+      due = std::min({due, workers.stand_in(now_.steady), errands.stand_in(now_.steady)});
       priority.set_needed(machine.on_live_path());
       priority.review(woke);
       endpoint.has_live_priority = priority.held();
@@ -88,8 +94,10 @@ class EventLoop::State final : public Network {
   Endpoint endpoint;
   Transport transport;
   std::unique_ptr<Interposer> interposer;
-  std::unique_ptr<EventRing> ring;  // Usually null.
-  std::thread thread;
+  std::unique_ptr<EventRing> ring;            // Usually null.
+  std::promise<Machine*> machine_for_thread;  // Null dismisses it.
+  std::once_flag thread_told;
+  std::jthread thread;
   bool stopping = false;
   std::optional<NodeId> sleeps_until_heard;
 
@@ -186,6 +194,11 @@ Result<std::unique_ptr<EventLoop>> EventLoop::create(const ClusterFile& cluster,
   const Descriptor& bell = state->mailbox.bell();
   if (!bell) return fail_errno("create", "an event descriptor");
   TRY(state->poller->watch(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {}));
+  // It is started here, where its lack can be reported.
+  state->thread = TRY(
+      start_thread([own = state.get(), given = state->machine_for_thread.get_future()]() mutable {
+        if (Machine* machine = given.get()) own->run(*machine);
+      }));
   return std::unique_ptr<EventLoop>(new EventLoop(std::move(state)));
 }
 
@@ -193,21 +206,18 @@ EventLoop::EventLoop(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 EventLoop::~EventLoop() { stop(); }
 
-void EventLoop::run(Machine& machine) { state_->run(machine); }
-
-void EventLoop::start(Machine& machine) {
-  // The loop waits until `thread` is set, since `stop` may read that on the new thread.
-  std::promise<void> started;
-  state_->thread = std::thread([this, &machine, ready = started.get_future()] {
-    ready.wait();
-    run(machine);
-  });
-  started.set_value();
+void EventLoop::run(Machine& machine) {
+  state_->give_thread(nullptr);
+  state_->thread.join();
+  state_->run(machine);
 }
+
+void EventLoop::start(Machine& machine) { state_->give_thread(&machine); }
 
 void EventLoop::stop() {
   post([this] { state_->stopping = true; });
-  std::thread& thread = state_->thread;
+  state_->give_thread(nullptr);
+  std::jthread& thread = state_->thread;
   if (thread.joinable() && thread.get_id() != std::this_thread::get_id()) thread.join();
 }
 

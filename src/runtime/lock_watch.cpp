@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "runtime/scheduling.h"
+#include "runtime/threads.h"
 #include "runtime/timing.h"
 
 namespace freezeframe::runtime {
@@ -38,12 +39,11 @@ std::vector<pid_t> all_threads() {
 }  // namespace
 
 LockWatch::LockWatch()
-    : watched_(gettid()), thread_([this, ended = ended_.get_future()] { watch(ended); }) {}
+    : watched_(gettid()), thread_(start_thread([this, ended = ended_.get_future()] {
+                                    watch(ended);
+                                  }).value_or(std::jthread())) {}
 
-LockWatch::~LockWatch() {
-  ended_.set_value();
-  thread_.join();
-}
+LockWatch::~LockWatch() { ended_.set_value(); }
 
 void LockWatch::watch(const std::future<void>& ended) const {
   pthread_setname_np(pthread_self(), "locks");

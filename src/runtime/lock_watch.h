@@ -39,7 +39,7 @@ class LockWatch {
   std::uint64_t turns_ = 0;
   std::atomic<std::uint64_t> turn_ = no_turn;
   std::promise<void> ended_;
-  std::thread thread_;
+  std::jthread thread_;  // At the limit on tasks there is none, and nothing is lent.
 };
 
 }  // namespace freezeframe::runtime

@@ -24,6 +24,14 @@ constexpr Duration bad_credential_shown_for = 1min;
 // If this much time goes missing in a turn we were probably paused, and more input may be waiting.
 constexpr Duration pause_suspected = 1ms;
 
+// --- inflow_meter.cpp
+
+// Bytes that come in one piece are taken to have needed this long.
+constexpr Duration shortest_arrival = 1ms;
+
+// What a connection has carried says something of the link for so long.
+constexpr Duration inflow_rate_lasts = 10s;
+
 // --- link.cpp
 
 // A kernel may hold back an acknowledgement for 40 ms, and its timer may be a tick or two late.
@@ -107,5 +115,6 @@ constexpr Duration slow_log_job = 2ms;
 constexpr Duration quick_log_job = slow_log_job / 2;
 
 constexpr Duration scan_rest_max = 100ms;
+constexpr Duration start_thread_again_after = 100ms;
 
 }  // namespace freezeframe::timing

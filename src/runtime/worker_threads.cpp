@@ -11,6 +11,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/scheduling.h"
+#include "runtime/threads.h"
 #include "runtime/timing.h"
 
 namespace freezeframe::runtime {
@@ -46,12 +47,20 @@ struct SharedWork {
 class WorkerThreads::Thread {
  public:
   Thread(Lane lane, Mailbox& mailbox, bool must_be_heard = false)
-      : loan_(lane), thread_([this, lane, &mailbox, must_be_heard] {
-          lane_of_this_thread = lane;
-          schedule_as_lane(lane, must_be_heard);
-          loan_.begin();
-          serve(lane, mailbox, must_be_heard);
-        }) {}
+      : lane_(lane), mailbox_(mailbox), must_be_heard_(must_be_heard), loan_(lane) {}
+
+  // Returns whether it is running.
+  bool start() {
+    if (!thread_.joinable()) thread_ = start_thread([this] { serve(); }).value_or(std::jthread());
+    return thread_.joinable();
+  }
+
+  bool has_jobs() const { return unfinished_ > 0; }
+
+  // It must have a job, and must not be running.
+  void run_one_here() {
+    if (std::optional<Job> job = next()) run(*job);
+  }
 
   ~Thread() {
     {
@@ -59,7 +68,6 @@ class WorkerThreads::Thread {
       stopping_ = true;
     }
     changed_.notify_one();
-    thread_.join();
   }
 
   Uptime review_loan(Uptime now, bool may_lend) {
@@ -85,26 +93,36 @@ class WorkerThreads::Thread {
     return job;
   }
 
-  void serve(Lane lane, Mailbox& mailbox, bool must_be_heard) {
+  void run(Job& job) {
+    job.work();
+    job.work = nullptr;  // Here, since closing a removed file can take long.
+    if (job.done) mailbox_.post(std::move(job.done));
+    --unfinished_;
+  }
+
+  void serve() {
+    lane_of_this_thread = lane_;
+    schedule_as_lane(lane_, must_be_heard_);
+    loan_.begin();
     std::optional<LivePriority> priority;
-    if (lane == Lane::log || must_be_heard) priority.emplace(nullptr, must_be_heard);
+    if (lane_ == Lane::log || must_be_heard_) priority.emplace(nullptr, must_be_heard_);
     while (std::optional<Job> job = next()) {
       const Uptime began = priority ? steady_now() : never;
-      job->work();
-      job->work = nullptr;  // Here, since closing a removed file can take long.
-      if (job->done) mailbox.post(std::move(job->done));
-      --unfinished_;
+      run(*job);
       if (priority) priority->review(began);
     }
   }
 
+  const Lane lane_;
+  Mailbox& mailbox_;
+  const bool must_be_heard_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Job> jobs_;
   bool stopping_ = false;
   std::atomic<std::size_t> unfinished_ = 0;
   PriorityLoan loan_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 WorkerThreads::WorkerThreads(Mailbox& mailbox, bool disk_in_memory, bool of_gateway)
@@ -142,6 +160,7 @@ void WorkerThreads::share(std::size_t count, const std::function<void(std::size_
   for (std::size_t helper = 0; helper + 1 < std::min({count, cores, sharing_threads_max});
        ++helper) {
     if (helper == helpers.size()) helpers.push_back(std::make_unique<Thread>(lane, mailbox_));
+    if (!helpers[helper]->start()) break;
     helpers[helper]->add({[shared] { shared->take_part(); }, {}});
   }
   shared->take_part();
@@ -155,6 +174,20 @@ void WorkerThreads::run_on_thread(Lane lane, Job job) {
   const bool spools = of_gateway_ && (lane == Lane::archive || lane == Lane::lookup);
   if (!thread) thread = std::make_unique<Thread>(lane, mailbox_, spools);
   thread->add(std::move(job));
+  lacks_a_thread_ |= !thread->start();
+}
+
+Uptime WorkerThreads::run_without_threads(Uptime now) {
+  Uptime next = never;
+  for (const Lane lane : all_lanes) {
+    const std::unique_ptr<Thread>& thread = threads_.at(static_cast<std::size_t>(lane));
+    if (!thread || !thread->has_jobs() || thread->start()) continue;
+    const bool may_hang = lane >= Lane::tier;
+    if (!may_hang) thread->run_one_here();
+    next = std::min(next, may_hang ? now + timing::start_thread_again_after : now);
+  }
+  lacks_a_thread_ = next != never;
+  return next;
 }
 
 // The rest comes before the next job, so a short read that comes alone never has one.

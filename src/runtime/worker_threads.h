@@ -33,6 +33,10 @@ class WorkerThreads final : public Workers {
   // with the log. Gives the time by which to call it again.
   Uptime lend_priority(Uptime now, bool held);
 
+  // At the limit on tasks a lane may have no thread. The loop then runs its jobs, one in each call,
+  // except those that wait for an object store. Gives the time by which to call it again.
+  Uptime stand_in(Uptime now) { return lacks_a_thread_ ? run_without_threads(now) : never; }
+
   // Waits for the jobs that are running, and drops the rest.
   void stop();
 
@@ -45,6 +49,7 @@ class WorkerThreads final : public Workers {
 
   bool log_lane_is_inline();
   void run_on_thread(Lane lane, Job job);
+  Uptime run_without_threads(Uptime now);
   void run_scan(const std::function<void()>& work);
   void run_timed(const std::function<void()>& work);
 
@@ -55,6 +60,7 @@ class WorkerThreads final : public Workers {
   std::vector<Job> finishing_;
   bool between_steps_ = false;
   bool inline_ = true;
+  bool lacks_a_thread_ = false;
   std::size_t log_jobs_on_thread_ = 0;
   Duration usual_log_job_{};  // Written by the log lane, and read only while that is idle.
   std::atomic<std::uint64_t> log_jobs_ = 0;

@@ -5,6 +5,7 @@
 #include "client/moved_sensors.h"
 #include "client/scan_threads.h"
 #include "reader/units.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::tables {
 namespace {
@@ -151,7 +152,7 @@ class LoadWork final : public RowsWork {
       return {};
     }
     ++whole_.copies;
-    copying_ = std::async(std::launch::async, [this, copy] {
+    copying_ = in_background([this, copy] {
       copy();
       --whole_.copies;
       whole_.copies.notify_one();

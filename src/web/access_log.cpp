@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "runtime/clock.h"
+#include "runtime/threads.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
 #include "web/prometheus/messages.h"
@@ -22,14 +23,12 @@ constexpr auto patience = std::chrono::seconds(5);
 // Writes on a thread of its own, since standard error may block for ever.
 class LineWriter {
  public:
-  LineWriter() {
-    std::thread([this] { run(); }).detach();
-  }
-
   bool write(std::string line) {
     const auto deadline = std::chrono::steady_clock::now() + patience;
     std::unique_lock lock(mutex_);
-    if (!idle_.wait_until(lock, deadline, [this] { return line_.empty(); })) return false;
+    has_thread_ = has_thread_ || start_detached([this] { run(); });
+    if (!has_thread_ || !idle_.wait_until(lock, deadline, [this] { return line_.empty(); }))
+      return false;
     line_ = std::move(line);
     written_ = {};
     std::future<bool> written = written_.get_future();
@@ -62,6 +61,7 @@ class LineWriter {
   std::condition_variable idle_;
   std::string line_;  // Until it has been written.
   std::promise<bool> written_;
+  bool has_thread_ = false;
 };
 
 // Never destroyed, since its thread may be stuck in a write when the process ends.

@@ -16,6 +16,7 @@
 #include "runtime/clock.h"
 #include "runtime/monitoring/http_text.h"
 #include "runtime/security/tls.h"
+#include "runtime/threads.h"
 #include "runtime/timing.h"
 #include "web/write_body.h"
 
@@ -329,11 +330,10 @@ void Connection::on_request(beast::error_code error) {
   if (request && tls_) request = with_client(std::move(*request), *client_);
   revocation_timer_.cancel();
   if (tls_ && check_client()) cut_once_revoked();
-  try {
-    std::thread(answer, shared_from_this(), std::move(request)).detach();
-  } catch (const std::system_error&) {
-    reset();
-  }
+  auto work = [self = shared_from_this(), request = std::move(request)]() mutable {
+    answer(std::move(self), request);
+  };
+  if (!start_detached(std::move(work))) reset();
 }
 
 // Runs on a thread of its own, and hands `self` back, so that only the server's thread destroys it.

@@ -14,6 +14,8 @@ class LifeMarker final : public Network {
     network_.send(to, {message.group, message.body, life});
   }
 
+  Inflow inflow(Peer from) const override { return network_.inflow(from); }
+
   Life life;
 
  private:

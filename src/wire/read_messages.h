@@ -35,6 +35,8 @@ struct Read {
   bool alone = false;
   bool others_hurry = false;  // Two other replicas are telling the writers of this instant.
   ProxyToken proxy_for{};     // V7: the asker would take your proxy.
+  // Not zero in a repeat. If you have sent a long answer already, only give this back.
+  std::uint32_t reminder = 0;
 };
 
 struct ReadReply {
@@ -66,6 +68,9 @@ struct ReadReply {
   bool crowded = false;   // So many read here that each should ask one replica `alone`.
   ProxyToken proxy{};     // V7: that asker, and no other, has it for the epoch of `row`.
   bool has_room = false;  // For the whole crowd, whose readers should all ask the same replica.
+  // With `working`: the answer went before this `reminder` came. This follows it through every
+  // queue, so an answer that is still missing was lost.
+  std::uint32_t answered_before = 0;
 };
 
 // The sensors that a query asks for. Null for a digest, which covers them all.

@@ -15,6 +15,7 @@
 #include "formats/recording.h"
 #include "runtime/clock.h"
 #include "runtime/monitoring/log.h"
+#include "runtime/threads.h"
 #include "text/time_text.h"
 #include "write/answer_printer.h"
 #include "write/registration.h"
@@ -236,9 +237,8 @@ Result<> LineWriter::watch_answers() {
   const std::uint64_t printed = printer_.expected() - printer_.unprinted();
   std::erase_if(unsettled_, [&](std::uint64_t ticket) { return ticket < printed; });
   if (printed < std::exchange(expected_at_watch_, printer_.expected())) {
-    flushing_ = std::async(std::launch::async, [this, tickets = std::exchange(unsettled_, {})] {
-      return settle(tickets);
-    });
+    flushing_ =
+        in_background([this, tickets = std::exchange(unsettled_, {})] { return settle(tickets); });
   }
   return {};
 }
@@ -357,7 +357,7 @@ Result<> LineWriter::take_on_sensors() {
   if (of_new_sensors.empty()) return {};
   if (const GatewayStatus status = gateway_.status(); status.stopped && status.trouble)
     return fail(*status.trouble);
-  registering_ = std::async(std::launch::async, [this, lines = std::move(of_new_sensors)] {
+  registering_ = in_background([this, lines = std::move(of_new_sensors)] {
     return persist(
         [&] { return register_sensors(gateway_, dataset_, given_.sensor_class, lines); });
   });

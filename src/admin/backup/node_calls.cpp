@@ -4,6 +4,7 @@
 
 #include "admin/timing.h"
 #include "runtime/clock.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::backup {
 namespace {
@@ -83,6 +84,12 @@ Uptime NodeCalls::on_turn(Now now) {
   Uptime next = never;
   for (auto each = calls_.begin(); each != calls_.end();) {
     auto& [replica, call] = *each;
+    if (now.steady >= call.send_at && call.disconnects < disconnects_max) {
+      // Bytes that are arriving are not silence, and a repeat would bring them all again.
+      const Uptime heard_at = loop_->network().inflow(peer_of(replica.first)).arriving_at();
+      call.send_at = std::max(call.send_at, heard_at + timing::chunk_stall_max);
+      call.give_up_at = std::max(call.give_up_at, heard_at + timing::chunk_stall_max);
+    }
     if (now.steady >= call.give_up_at) {
       calls_.extract(each++).mapped().answer.set_value(std::nullopt);
       continue;
@@ -113,7 +120,7 @@ Result<> in_parallel(std::size_t count, std::size_t threads,
     return {};
   };
   std::vector<std::future<Result<>>> outcomes(std::min(count, threads));
-  for (auto& outcome : outcomes) outcome = std::async(std::launch::async, take_part);
+  for (auto& outcome : outcomes) outcome = in_background(take_part);
   for (auto& outcome : outcomes) TRY(outcome.get());
   return {};
 }

@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "devices/timing.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::devices {
 
@@ -15,7 +16,7 @@ void PastChanges::step() {
   if (steady_now() < step_at_) return;
   step_at_ = steady_now() + timing::look_after_taps_every;
   if (std::vector<Change> changes = unchecked(); !changes.empty())
-    checking_ = std::async(std::launch::async, &PastChanges::check, this, std::move(changes));
+    checking_ = in_background(&PastChanges::check, this, std::move(changes));
 }
 
 void PastChanges::finish_by(Uptime deadline) {

@@ -3,6 +3,7 @@
 #include "devices/timing.h"
 #include "formats/recording.h"
 #include "runtime/monitoring/log.h"
+#include "runtime/threads.h"
 #include "text/time_text.h"
 
 namespace freezeframe::devices {
@@ -68,8 +69,7 @@ void UnheardPublishers::step(const Catalog& catalog) {
   for (const auto& [id, each] : unheard_) {
     if (each.due_at <= steady_now()) asked_.push_back(id);
   }
-  if (!asked_.empty())
-    reading_ = std::async(std::launch::async, &UnheardPublishers::read_last, this, asked_);
+  if (!asked_.empty()) reading_ = in_background(&UnheardPublishers::read_last, this, asked_);
 }
 
 void UnheardPublishers::survey(std::span<const Sensor* const> own, Feed::State& state) {

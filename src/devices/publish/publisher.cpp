@@ -12,6 +12,7 @@
 #include "runtime/clock.h"
 #include "runtime/monitoring/log.h"
 #include "runtime/network/socket.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -36,21 +37,23 @@ class Clients {
       if (publication_.resume) places_[client.host] = client.place;
       return true;
     });
-    if (clients_.size() >= clients_max) {
-      return log_event(
-          Level::error, "client_refused",
-          {{"client", peer.text()}, {"why", fmt::format("{} are connected", clients_max)}});
-    }
+    if (clients_.size() >= clients_max)
+      return refuse(peer, fmt::format("{} are connected", clients_max));
     const auto place = places_.find(host);
     ClientSession session(selector_, std::move(socket), peer.text(),
                           place != places_.end() ? place->second : publication_.from);
     Client& client = clients_.emplace_back();
     client.host = host;
-    client.thread =
-        std::jthread([&client, session = std::move(session)](const std::stop_token& stop) mutable {
+    Result<std::jthread> thread =
+        start_thread([&client, session = std::move(session)](const std::stop_token& stop) mutable {
           client.place = session.run(stop);
           client.done = true;
         });
+    if (!thread) {
+      clients_.pop_back();
+      return refuse(peer, thread.error().message);
+    }
+    client.thread = std::move(*thread);
   }
 
  private:
@@ -60,6 +63,10 @@ class Clients {
     std::atomic<bool> done = false;
     std::jthread thread;
   };
+
+  static void refuse(const SocketAddress& peer, const std::string& why) {
+    log_event(Level::error, "client_refused", {{"client", peer.text()}, {"why", why}});
+  }
 
   Selector& selector_;
   const Publication& publication_;
@@ -123,7 +130,8 @@ Result<> publish(Reader& reader, const SocketAddress& address, const Publication
   Selector selector(reader, publication);
   TRY(check(selector));
   const Descriptor listener = TRY(listen_at(address));
-  const std::jthread fetching(keep_catalog_fresh, std::ref(reader));
+  const std::jthread fetching =
+      TRY(start_thread([&](const std::stop_token& stop) { keep_catalog_fresh(stop, reader); }));
   Clients clients(selector);
   while (keep_going()) {
     pollfd watched{listener.get(), POLLIN};

@@ -7,6 +7,7 @@
 #include "base/fail.h"
 #include "frontend/triggers/timing.h"
 #include "runtime/clock.h"
+#include "runtime/threads.h"
 #include "text/json_line.h"
 #include "text/prometheus_names.h"
 #include "text/time_text.h"
@@ -59,8 +60,9 @@ bool Alertmanagers::post(std::span<const AlarmNotice> notices) {
     std::vector<std::future<Result<>>> posts;
     posts.reserve(targets_.size());
     for (const Target& target : targets_) {
-      posts.push_back(std::async(targets_.size() > 1 ? std::launch::async : std::launch::deferred,
-                                 [&body, &target] { return target.post(body); }));
+      const auto post = [&body, &target] { return target.post(body); };
+      posts.push_back(targets_.size() > 1 ? in_background(post)
+                                          : std::async(std::launch::deferred, post));
     }
     bool is_taken = false;
     for (auto& each : posts) {

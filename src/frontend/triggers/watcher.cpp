@@ -13,6 +13,7 @@
 #include "runtime/clock.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
+#include "runtime/threads.h"
 #include "text/time_text.h"
 
 namespace freezeframe::triggers {
@@ -69,8 +70,18 @@ Watcher::Watcher(std::shared_ptr<Connection> connection, Trigger trigger,
       scouts_(*connection_),
       alarm_(alarm_of(trigger_, connection_->dataset, file_)),
       moved_at_(steady_now()),
-      level_at_(moved_at_),
-      thread_(std::bind_front(&Watcher::run, this)) {}
+      level_at_(moved_at_) {}
+
+bool Watcher::start() {
+  if (thread_.joinable()) return true;
+  Result<std::jthread> started = start_thread(std::bind_front(&Watcher::run, this));
+  if (started) {
+    thread_ = std::move(*started);
+  } else {
+    set_trouble(started.error().message);
+  }
+  return thread_.joinable();
+}
 
 Watcher::~Watcher() = default;
 

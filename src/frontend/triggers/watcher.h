@@ -51,6 +51,8 @@ class Watcher {
   Watcher(std::shared_ptr<Connection> connection, Trigger trigger, std::filesystem::path file);
   ~Watcher();
 
+  // Returns whether it is running. If not, that is its trouble, and this may be called again.
+  bool start();
   void request_stop() { thread_.request_stop(); }
 
   // Its trigger is gone: it was dropped, or this node has left the directory. Waits for the thread,

@@ -6,6 +6,7 @@
 
 #include "client/read_options.h"
 #include "directory/triggers.h"
+#include "frontend/triggers/timing.h"
 #include "text/time_text.h"
 
 namespace freezeframe::triggers {
@@ -70,11 +71,16 @@ void Watchers::run(const std::stop_token& stop) {
   const Catalog none;
   CatalogPtr matched;
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] { return latest_ != matched; })) {
+  const auto has_changed = [&] { return latest_ != matched; };
+  for (bool all_run = true;;) {
+    all_run ? changed_.wait(lock, stop, has_changed)
+            : changed_.wait_for(lock, stop, timing::check_every, has_changed);
+    if (stop.stop_requested()) return;
     const CatalogPtr latest = latest_;
     lock.unlock();
-    matched = latest;
-    match_watchers(matched ? *matched : none);
+    if (std::exchange(matched, latest) != latest) match_watchers(matched ? *matched : none);
+    all_run = true;
+    for (const auto& [key, state] : states_) all_run = state.watcher->start() && all_run;
     lock.lock();
   }
 }

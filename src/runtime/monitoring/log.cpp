@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "runtime/clock.h"
+#include "runtime/threads.h"
 #include "runtime/timing.h"
 #include "text/time_text.h"
 
@@ -21,9 +22,7 @@ constexpr int lines_per_second_max = 20;
 
 class Log {
  public:
-  Log() {
-    std::thread([this] { write_lines(); }).detach();
-  }
+  Log() { start_writer(); }
 
   void add(Level level, std::string_view event, LogFields fields) {
     const Now now = real_now();
@@ -42,6 +41,7 @@ class Log {
     if (rate.left_out > 0) line["left_out"] = std::exchange(rate.left_out, 0);
     if (lines_.size() == lines_waiting_max) lines_.pop_front();
     lines_.push_back(line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n');
+    start_writer();
     changed_.notify_all();
   }
 
@@ -57,6 +57,11 @@ class Log {
     int lines = 0;
     std::uint64_t left_out = 0;
   };
+
+  // At the limit on tasks, the lines wait for a later try.
+  void start_writer() {
+    has_writer_ = has_writer_ || start_detached([this] { write_lines(); });
+  }
 
   [[noreturn]] void write_lines() {
     std::unique_lock lock(mutex_);
@@ -76,6 +81,7 @@ class Log {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::string> lines_;
+  bool has_writer_ = false;
   bool writing_ = false;
   std::map<std::string, Rate> rates_;
 };

@@ -37,7 +37,10 @@ Result<> Connection::receive(FrameReader& frames, const Plaintext& handler) {
     const ByteSpan bytes(buffer.data(), static_cast<std::size_t>(got));
     taken += bytes.size();
     endpoint_.counts.bytes_received += bytes.size();
+    const std::uint64_t frames_before = frames.frames_read();
     TRY(tls_ ? tls_->open(bytes, endpoint_.decrypted, handler) : handler(bytes));
+    meter_.on_read(bytes.size(), frames.frames_read() > frames_before, frames.unfinished_size(),
+                   endpoint_.now);
     // A short read has emptied the socket. Asking again would cost a system call for each batch.
     if (bytes.size() < buffer.size()) break;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/network/endpoint.h"
+#include "runtime/network/inflow_meter.h"
 
 namespace freezeframe::runtime {
 
@@ -36,6 +37,7 @@ class Connection {
   Outbox& outbox() { return outbox_; }
   std::size_t unsent() const { return outbox_.size() + (tls_ ? tls_->sealed().size() : 0); }
   const Descriptor& socket() const { return socket_; }
+  const InflowMeter& meter() const { return meter_; }
 
  private:
   Result<> send_from(Outbox& outbox);
@@ -44,6 +46,7 @@ class Connection {
   Descriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   Outbox outbox_;
+  InflowMeter meter_;
   bool full_ = false;
   bool watching_for_room_ = false;
 };

@@ -1,9 +1,8 @@
 #include "runtime/network/dialler.h"
 
-#include <thread>
-
 #include "runtime/monitoring/log.h"
 #include "runtime/network/socket.h"
+#include "runtime/threads.h"
 #include "runtime/timing.h"
 
 namespace freezeframe::runtime {
@@ -92,11 +91,12 @@ void Dialler::find_addresses() {
   }
   if (const auto numeric = resolve_numeric(entry->address)) return addresses_.assign(1, *numeric);
   if (endpoint_.now < next_look_up_) return;
-  next_look_up_ = never;
   // A name server may take half a minute, which no other work should wait for.
   std::packaged_task task([address = entry->address] { return resolve_all(address); });
   look_up_ = task.get_future();
-  std::thread(std::move(task)).detach();
+  if (const Result<> started = start_detached(std::move(task)); !started)
+    return endpoint_.refusals.note(node_, started.error());
+  next_look_up_ = never;
   await_look_up(timing::first_look_after);
 }
 

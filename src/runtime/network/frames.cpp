@@ -68,6 +68,10 @@ Result<std::size_t> FrameReader::frame_size(ByteSpan start) const {
   return frame_header_size + length;
 }
 
+std::size_t FrameReader::unfinished_size() const {
+  return size_ == 0 ? 0 : frame_size({partial_->get(), size_}).value_or(0);
+}
+
 std::span<std::uint8_t> FrameReader::room(std::span<std::uint8_t> common) {
   // One more call costs less than to move the start of a frame that has outgrown the guess.
   if (capacity_ == 0 && recent_size_ > guessed_size_max)
@@ -86,6 +90,7 @@ void FrameReader::grow_to(std::size_t capacity) {
 }
 
 Result<> FrameReader::hand_over(ByteSpan frame, const Handler& handler) {
+  ++frames_read_;
   recent_size_ = std::max(frame.size(), recent_size_ - recent_size_ / 8);
   return handler(FrameKind{frame[0]}, frame.subspan(frame_header_size));
 }

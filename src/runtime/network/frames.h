@@ -50,6 +50,11 @@ class FrameReader {
 
   std::size_t memory() const { return capacity_; }
 
+  std::uint64_t frames_read() const { return frames_read_; }
+
+  // Of the frame that has come only in part, as far as its bytes tell. Zero if there is none.
+  std::size_t unfinished_size() const;
+
  private:
   class Memory;
 
@@ -64,6 +69,7 @@ class FrameReader {
   std::size_t size_ = 0;
   std::size_t capacity_ = 0;
   SharedBytes gathered_;
+  std::uint64_t frames_read_ = 0;
   std::size_t recent_size_ = 0;  // Of the longest frame, fading with each one since.
 };
 

@@ -17,6 +17,7 @@ class Link {
 
   // Null until the node has greeted.
   const Descriptor* socket() const { return greeted_ ? &connection_->socket() : nullptr; }
+  const InflowMeter* meter() const { return greeted_ ? &connection_->meter() : nullptr; }
   bool has_unsent() const { return greeted_ ? connection_->unsent() > 0 : !waiting_.empty(); }
 
   std::optional<int> process() const { return process_; }

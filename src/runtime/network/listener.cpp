@@ -149,6 +149,21 @@ void Listener::queue(Peer client, const Message& message) {
   count_memory(found->second);
 }
 
+// A node has several connections, which are not known by its id.
+Inflow Listener::inflow(Peer from) const {
+  if (!is_node(from)) {
+    const auto found = visitors_.find(from);
+    return found != visitors_.end() ? found->second.visitor->connection().meter().inflow()
+                                    : Inflow();
+  }
+  Inflow latest;
+  for (const auto& [id, entry] : visitors_) {
+    const Inflow& each = entry.visitor->connection().meter().inflow();
+    if (entry.visitor->peer() == from && each.at > latest.at) latest = each;
+  }
+  return latest;
+}
+
 void Listener::flush() {
   for (const Peer id : to_flush_) {
     const auto found = visitors_.find(id);

@@ -30,6 +30,8 @@ class Listener {
   void flush();
   void close_revoked();
 
+  Inflow inflow(Peer from) const;
+
   // For `status`, which may run where the issued credentials are not known.
   void warn_of_expiring_writers(std::vector<std::string>& warnings) const;
 

@@ -26,6 +26,23 @@ void Transport::send(Peer to, const Message& message) {
   if (link->queue(message)) to_flush_.push_back(link.get());
 }
 
+// A node answers a client on the client's connection, and another node on one of its own.
+Inflow Transport::inflow(Peer from) const {
+  if (!is_node(from) || (endpoint_.self && !is_collector(*endpoint_.self)))
+    return listener_.inflow(from);
+  const auto meter_of = [](const Links& links) {
+    return links.prompt ? links.prompt->meter() : nullptr;
+  };
+  const auto own = links_.find(node_of(from));
+  const InflowMeter* meter = own != links_.end() ? meter_of(own->second) : nullptr;
+  Inflow inflow = meter != nullptr ? meter->inflow() : Inflow();
+  for (const auto& [node, links] : links_) {
+    if (const InflowMeter* other = meter_of(links); other != nullptr && other != meter)
+      other->add_as_other(inflow, endpoint_.now);
+  }
+  return inflow;
+}
+
 // A peer that only listens must be cut off too, so this does not wait for it to send anything.
 void Transport::close_revoked() {
   listener_.close_revoked();

@@ -19,6 +19,8 @@ class Transport final : public Network {
   void send(Peer to, const Message& message) override;
   void flush();
 
+  Inflow inflow(Peer from) const override;
+
   bool has_messages_to_self() const { return !to_self_.empty(); }
   void deliver_messages_to_self();
 

@@ -8,6 +8,7 @@
 
 #include "runtime/clock.h"
 #include "runtime/object_stores/timing.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -62,15 +63,11 @@ class ImpatientStore final : public ObjectStore {
     if (steady_now() < mount_->shunned_until.load() || mount_->calls >= calls_max) return hangs();
     std::packaged_task<Result<T>(ObjectStore&)> task(std::move(work));
     std::future<Result<T>> result = task.get_future();
-    try {
-      std::thread([task = std::move(task), store = store_, mount = mount_]() mutable {
-        ++mount->calls;
-        task(*store);
-        --mount->calls;
-      }).detach();
-    } catch (const std::system_error& error) {
-      return fail(ErrorCode::unavailable, "cannot start a thread: {}", error.what());
-    }
+    TRY(start_detached([task = std::move(task), store = store_, mount = mount_]() mutable {
+      ++mount->calls;
+      task(*store);
+      --mount->calls;
+    }));
     const Duration patience = store_timing::mount_silence_max +
                               store_timing::mount_per_byte_max * static_cast<std::int64_t>(bytes);
     // It counts waits, so that a pause of this process is not blamed on the mount.

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "runtime/clock.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::runtime {
 namespace {
@@ -23,15 +24,12 @@ class Outage {
   void suspect() {
     const std::lock_guard lock(mutex_);
     if (is_probing_) return;
-    try {
-      prober_ = std::jthread([this](const std::stop_token& stop) {
-        while (!stop.stop_requested() && lasts())
-          std::this_thread::sleep_for(store_timing::probe_pause);
-      });
-      is_probing_ = true;
-    } catch (const std::system_error&) {
-      is_probing_ = false;  // The next call that fails tries again.
-    }
+    Result<std::jthread> started = start_thread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested() && lasts())
+        std::this_thread::sleep_for(store_timing::probe_pause);
+    });
+    is_probing_ = started.has_value();  // If not, the next call that fails tries again.
+    if (started) prober_ = std::move(*started);
   }
 
  private:

@@ -263,5 +263,22 @@ TEST_F(ReadServiceTest, ReadsThatPiledUpInAStallLeaveTurnsForBatches) {
   EXPECT_EQ(answered, 100);
 }
 
+TEST_F(ReadServiceTest, AReminderOfALongAnswerBringsOnlyAReceipt) {
+  const Layout layout{{ChannelType::blob, 20 << 10}};
+  const Bytes values(layout[0].size);
+  BatchContent content;
+  content.saved.push_back({{}, {start}, {}, 0, &layout, values});
+  ASSERT_TRUE(history->append(encode_batch(StreamId{1}, 1, start, content)));
+  const auto last_reply_to = [&](std::uint32_t reminder) {
+    ask({.id = ReadId{7}, .query = PictureQuery{start}, .reminder = reminder});
+    workers.run_all();
+    return replies.back();
+  };
+  EXPECT_TRUE(last_reply_to(2).answer);  // The first request was lost.
+  EXPECT_FALSE(last_reply_to(3).answer);
+  EXPECT_EQ(replies.back().answered_before, 3);
+  EXPECT_TRUE(last_reply_to(0).answer);
+}
+
 }  // namespace
 }  // namespace freezeframe::read_service_test
