@@ -15,20 +15,24 @@ from typing import IO
 SPARE_SHARE = 1 / 3
 
 
-def _ticks() -> tuple[int, int, int]:
-    """Of this process's cores: the time idle, the time that the host withheld, and all time."""
+def ticks_in(stat: str) -> tuple[int, int, int]:
+    """Of this process's cores: the time idle, the time that the host withheld, and all time.
+
+    A core that waits for the disk is not idle, since one more test would wait for it too.
+    """
     cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
-    lines = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    lines = (line.split() for line in stat.splitlines())
     rows = [[int(word) for word in words[1:9]] for words in lines if words[0] in cores]
     ticks = [sum(row[kind] for row in rows) for kind in range(8)]
-    return ticks[3] + ticks[4], ticks[7], sum(ticks)
+    return ticks[3], ticks[7], sum(ticks)
 
 
 def spare_share(seconds: float) -> float:
     """A host that withholds time from the busy cores would not give all of the idle ones either."""
-    before = _ticks()
+    stat = Path("/proc/stat")
+    before = ticks_in(stat.read_text())
     time.sleep(seconds)
-    idle, withheld, whole = (now - then for now, then in zip(_ticks(), before))
+    idle, withheld, whole = (now - then for now, then in zip(ticks_in(stat.read_text()), before))
     return (idle - 2 * withheld) / max(whole, 1)
 
 
