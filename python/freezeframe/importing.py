@@ -201,6 +201,19 @@ def _channel_names(channels: Mapping[str, _Column]) -> dict[str, str]:
             for heading, stem in stems.items()}
 
 
+def _is_long(columns: Mapping[str, _Column], namesakes: Namesakes) -> bool:
+    """Whether one of our own answers has a row for each channel."""
+    return ("channel" in columns and any(name.split(":")[0] == "value" for name in columns)
+            and all("channel" not in each for each in namesakes(str(columns["sensor"].values[0]))))
+
+
+def _unit_in(column: _Column | None, rows: Array | slice, sensor: str) -> str:
+    units = set(column.values[rows][~column.null[rows]]) - {""} if column else set()
+    if len(units) > 1:
+        raise Invalid(f"sensor {sensor!r} has values in several units: {sorted(units)}")
+    return str(units.pop()) if units else ""
+
+
 def split_by_sensor(
     table: Any, time: str, sensor: str | None, fallback: str, tz: str | None,
     stores_zone: str | None, namesakes: Namesakes
@@ -231,6 +244,8 @@ def split_by_sensor(
         moved = (flags & _MOVED_STAMP != 0) & (time in ("time", "stamp"))
         stamps = np.where(moved, _times_of("stamp", columns["stamp"], zone), times)
         times = np.where(moved, _times_of("time", columns["time"], zone), times)
+    points = channels.pop("channel") if own and _is_long(columns, namesakes) else None
+    value_units = channels.pop("unit", None) if points else None
     spelled = columns[time].values
     is_text = spelled.dtype.kind == "O" and all(isinstance(each, str) for each in spelled)
 
@@ -250,11 +265,19 @@ def split_by_sensor(
             raise Invalid(f"sensor {name!r} has two columns for one channel, among {present}")
         typed = [channel_of(channel, column.dtype) for channel, column in values.items()]
         packed = pack(values, dtype_of(typed), len(times[rows]))
-        units = [channels[h].unit for h in present]
+        units = [channels[h].unit or (_unit_in(value_units, rows, name) if h == "value" else "")
+                 for h in present]
         return SensorRecords(name, typed, units, times[rows], packed,
                              stamps[rows] if own else stamps, flags[rows] if own else flags,
                              spelled[rows].tolist() if is_text else [])
 
+    if points:
+        is_a_column = sensor in columns and sensor != time
+        owners = _whole("sensor", columns[sensor if is_a_column else "sensor"])
+        prefix = "" if is_a_column else f"{sensor}/"
+        whole = [f"{prefix}{owner}/{point}"
+                 for owner, point in zip(owners, _whole("channel", points))]
+        return [records_of(*group) for group in _rows_by_sensor(np.array(whole, object))]
     if sensor in columns and sensor != time:
         return [records_of(*group) for group in _rows_by_sensor(_whole(sensor, columns[sensor]))]
     # An answer's column of sensors is no channel, so nothing else would keep them apart.

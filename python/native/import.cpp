@@ -73,10 +73,18 @@ std::vector<std::string> import_records(const std::string& cluster, const std::s
       if (!recording.stamps.empty()) adopt_namesake(recording, namesakes);
       const Channel* channel =
           one_source || !recording.stamps.empty() ? nullptr : find_source_channel(recording);
+      if (channel != nullptr) {
+        return fail(ErrorCode::invalid,
+                    "rows that share a time differ in column '{0}': give sensor='{0}' if it names "
+                    "their source, or a name of your own if they have only one",
+                    channel->name);
+      }
+      if (recording.stamps.empty()) channel = find_point_channel(recording, one_source);
       if (channel == nullptr) continue;
       return fail(ErrorCode::invalid,
-                  "rows that share a time differ in column '{0}': give sensor='{0}' if it names "
-                  "their source, or a name of your own if they have only one",
+                  "rows differ in column '{0}', so their values may be of several points: give "
+                  "sensor='{0}', or a column that has each point's whole name. If they are of one, "
+                  "rename that column 'note'",
                   channel->name);
     }
     formats::FileOptions options{.angles = TRY(parse_angle_settings(angles)),

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "formats/characters.h"
+#include "formats/csv/header.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -49,6 +50,12 @@ class Column {
     return true;
   }
 
+  std::size_t count_distinct() const {
+    Values all;
+    for (std::size_t row = 0; row < recording_.size(); ++row) all.insert(at(row));
+    return all.size();
+  }
+
  private:
   std::string_view at(std::size_t row) const {
     return as_text(recording_.values_of(row).subspan(offset_, size_));
@@ -59,7 +66,66 @@ class Column {
   std::size_t size_;
 };
 
+using Words = std::initializer_list<std::string_view>;
+
+bool is_one_of(std::string_view name, Words words) { return std::ranges::count(words, name) > 0; }
+
+bool has_one_of(std::string_view name, Words words) {
+  return std::ranges::any_of(words, [&](auto word) { return name.find(word) != name.npos; });
+}
+
+// A wide table's headings name their quantities, which a long table's cannot.
+bool is_any_value(std::string_view name) {
+  return name.starts_with("value") || name.ends_with("value") ||
+         is_one_of(name, {"val", "reading", "data", "result", "wert", "messwert", "valeur", "valor",
+                          "valore", "verdi", "waarde"});
+}
+
+bool names_points(std::string_view name) {
+  for (const std::string_view suffix : {"name", "id", "number", "no", "index", "key"}) {
+    if (name.ends_with(suffix)) name.remove_suffix(suffix.size());
+  }
+  return is_one_of(name, {"signal", "point", "tag", "channel", "quantity", "metric", "measurand",
+                          "variable", "parameter", "series", "ioa"});
+}
+
+bool may_name_points(std::string_view name) {
+  return name.ends_with("name") || name.ends_with("id") ||
+         is_one_of(name, {"address", "register", "key"});
+}
+
+// Such a column says something of the value beside it.
+bool is_a_remark(std::string_view name) {
+  return has_one_of(name, {"stat", "qual", "flag", "valid", "unit", "uom", "event", "alarm",
+                           "message", "comment", "remark", "note", "mode", "cause", "reason"}) &&
+         !has_one_of(name, {"station", "name"});
+}
+
 }  // namespace
+
+const Channel* find_point_channel(const Recording& recording, bool has_one_source) {
+  const std::vector<Channel>& channels = recording.sensor.channels;
+  std::vector<std::string> names;
+  for (const Channel& channel : channels) names.push_back(plain_name(channel.name));
+  const bool has_any_value = std::ranges::any_of(names, is_any_value);
+  // Beside the column of names, that leaves one of values.
+  const bool is_narrow = channels.size() - std::ranges::count_if(names, is_a_remark) <= 2;
+  if (channels.size() < 2 || (!has_any_value && !is_narrow)) return nullptr;
+  for (std::size_t place = 0, end = 0; const Channel& channel : channels) {
+    const Column column(recording, std::exchange(end, end + channel.field.size),
+                        channel.field.size);
+    const std::string& name = names[place++];
+    if (is_any_value(name) || is_a_remark(name)) continue;
+    const bool is_text = channel.field.type == ChannelType::text;
+    const bool may_be_it =
+        (is_text && has_any_value) || (may_name_points(name) && (is_text || has_any_value));
+    if (!names_points(name) && (has_one_source || !may_be_it)) continue;
+    // Numbers that never recur count the rows.
+    const std::size_t distinct = column.count_distinct();
+    if (distinct > 1 && (is_text || distinct < recording.size())) return &channel;
+  }
+  return nullptr;
+}
 
 const Channel* find_source_channel(const Recording& recording) {
   const std::vector<SensorTime>& times = recording.times;

@@ -11,4 +11,9 @@ namespace freezeframe::formats {
 // time.
 const Channel* find_source_channel(const Recording& recording);
 
+// In a long table, the channel that says which point or quantity each row's value is of, if it has
+// several. Their rows need not share any time, so this goes by the headings. With `has_one_source`,
+// only by one that can mean nothing else.
+const Channel* find_point_channel(const Recording& recording, bool has_one_source);
+
 }  // namespace freezeframe::formats

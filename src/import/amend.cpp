@@ -12,6 +12,7 @@
 #include "import/captured_names.h"
 #include "import/coarse_times.h"
 #include "import/hearsay.h"
+#include "import/kindred_class.h"
 #include "import/rows_by_time.h"
 #include "import/side_writers.h"
 #include "import/stored_rows.h"
@@ -491,11 +492,17 @@ class Amendment {
   // New ones get no rate, since nothing is expected of them from now on.
   Result<> register_sensors() {
     std::map<std::string, SensorSpec> changed = new_sensors_;
+    std::vector<std::string> amended;
+    amended.reserve(report_.parts.size());
+    for (const ImportReport::Part& part : report_.parts) amended.push_back(part.sensor);
+    const KindredClass kindred(dataset(), amended);
     for (auto& [name, spec] : changed) {
+      spec.sensor_class = kindred.of(name);
       spec.timing.rate = 0;
       spec.recordings.clear();
       report_.notes.push_back(fmt::format(
-          "'{}' was no sensor of '{}', and now has only late records", name, options_.dataset));
+          "'{}' was no sensor of '{}', and now has only late records{}", name, options_.dataset,
+          spec.sensor_class.empty() ? "" : fmt::format(", in the class '{}'", spec.sensor_class)));
     }
     for (auto& [name, all] : facts_) {
       const Instant now = TRY(after_final_revisions(dataset().find(name)));

@@ -269,6 +269,19 @@ Result<> check_dates_suffice(const CsvHeader& header, const CsvColumns& columns,
               describe_column(header, columns.time[0]), columns.time[0] + 1);
 }
 
+Result<> check_has_one_point(const CsvHeader& header, const CsvColumns& columns,
+                             const Recording& recording, const FileOptions& options) {
+  const Channel* channel = find_point_channel(recording, !options.sensor.empty());
+  if (channel == nullptr) return {};
+  const std::size_t column = columns.values[channel - recording.sensor.channels.data()].column;
+  if (std::ranges::count(TRY(header.find_given(options.text_columns)), column) > 0) return {};
+  return fail(
+      ErrorCode::invalid,
+      "its rows differ in {0}, so their values may be of several points: give --sensor-column {1}, "
+      "beside any other columns that name a sensor; or --text {1} if they are of one",
+      describe_column(header, column), column + 1);
+}
+
 }  // namespace
 
 Result<Contents> read_csv(std::string_view bytes, const std::string& name,
@@ -337,6 +350,7 @@ Result<Contents> read_csv(std::string_view bytes, const std::string& name,
       return fail_for_mixed_sources(
           header, columns.values[channel - recording.sensor.channels.data()].column);
     }
+    TRY(check_has_one_point(header, columns, recording, options));
     TRY(check_dates_suffice(header, columns, recording));
   }
   TRY(apply_remarks(contents.recordings, options, contents.notes, are_stat));

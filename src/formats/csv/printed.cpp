@@ -180,15 +180,18 @@ class PrintedTable {
     style_.decimal_mark =
         options_.decimal_mark.value_or(has_commas && header_.separator != ',' ? ',' : '.');
     std::map<std::string, std::size_t> units;
+    plan_long_table();
     const Cells& names = row_at(header_.title.end());
     for (std::size_t index = 0; index < headings.size(); ++index) {
       const std::string heading =
           is_spaced(names[index]) ? text_of_cell(names[index]) : headings[index].name;
       if (std::ranges::count(heads, index) > 0 || heading == "at" || heading == "state" ||
-          heading == "reason")
+          heading == "reason" || index == channel_)
         continue;
       const std::string name = unguarded(heading);
-      if (name.starts_with("units.")) {
+      if (channel_ && boost::iequals(name, "unit")) {
+        units["value"] = index;
+      } else if (name.starts_with("units.")) {
         units[name.substr(6)] = index;
       } else if (std::ranges::count(skipped, index) == 0) {
         columns_.push_back({index, name});
@@ -214,6 +217,23 @@ class PrintedTable {
     return {};
   }
 
+  // Each of its rows has one channel's value, so each channel becomes a sensor.
+  void plan_long_table() {
+    const auto channels = header_.find_named({"channel"});
+    if (channels.empty() || header_.find_named({"value", "valuetext", "valueint64"}).empty())
+      return;
+    const auto has_one_so_named = [](const Sensor& known) {
+      return std::ranges::count(known.schema->channels, "channel", &Channel::name) > 0;
+    };
+    const Cells& first = row_at(header_.body.begin());
+    if (options_.namesakes && sensor_ < first.size() &&
+        std::ranges::any_of(options_.namesakes(name_in(first[sensor_])), has_one_so_named))
+      return;
+    channel_ = channels[0];
+  }
+
+  static std::string name_in(std::string_view cell) { return unguarded(text_of_cell(cell)); }
+
   tl::unexpected<Error> refuse(const char* place, std::string_view why) const {
     return fail(ErrorCode::invalid, "line {}: {}", line_at(text_, place), why);
   }
@@ -225,7 +245,7 @@ class PrintedTable {
 
   // All of each row but its values.
   Result<> read_heads() {
-    std::unordered_map<std::string_view, std::size_t> by_name;
+    std::map<std::pair<std::string_view, std::string_view>, std::size_t> by_name;
     for (RowReader rows(header_.body, header_.separator, spaces_); !rows.done();) {
       const char* place = rows.position();
       if (!rows.next(row_)) return refuse(place, "a quote is not closed at the end of its cell");
@@ -236,9 +256,11 @@ class PrintedTable {
         return refuse(place, fmt::format("the row has {} cells, but the header has {}", row_.size(),
                                          header_.headings.size()));
       }
-      const auto [found, added] = by_name.try_emplace(row_[sensor_], sensors_.size());
+      const auto [found, added] =
+          by_name.try_emplace({row_[sensor_], channel_ ? row_[*channel_] : ""}, sensors_.size());
       if (added) {
-        sensors_.push_back({.recording = {{unguarded(text_of_cell(row_[sensor_]))}},
+        sensors_.push_back({.recording = {{name_in(row_[sensor_]) +
+                                           (channel_ ? "/" + name_in(row_[*channel_]) : "")}},
                             .filled = std::vector<bool>(columns_.size())});
         for (const Column& column : columns_) sensors_.back().units.push_back(unit_in_row(column));
       }
@@ -381,6 +403,7 @@ class PrintedTable {
   std::size_t stamp_ = 0;
   std::size_t time_ = 0;
   std::size_t flags_ = 0;
+  std::optional<std::size_t> channel_;  // Only a long table has it.
   NumberStyle style_;
   std::vector<Column> columns_;
   std::vector<Rows> sensors_;
