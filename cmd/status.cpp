@@ -1,9 +1,11 @@
 #include "admin/credential_warnings.h"
 #include "admin/diagnosis.h"
 #include "admin/lag_ranking.h"
+#include "directory/scope.h"
 #include "operator.h"
 #include "text/table.h"
 #include "text/time_text.h"
+#include "write/line_protocol.h"
 
 namespace freezeframe::status_command {
 namespace {
@@ -181,9 +183,27 @@ Result<> explain_lag(const Options& options) {
   return {};
 }
 
+// A series whose backslashes release 0.10.0 read otherwise has gone on in a new sensor.
+void note_former_readings(const Dataset& dataset, bool in_full, std::vector<std::string>& notes) {
+  std::size_t count = 0;
+  for (const Sensor& sensor : dataset.sensors) {
+    if (sensor.retired || sensor.name.find_first_of("\\\"") == std::string::npos) continue;
+    const Sensor* former = dataset.find(former_name_of(sensor.name));
+    if (former == nullptr || former->retired || former->id >= sensor.id) continue;
+    if (++count > rows_max && !in_full)
+      return notes.push_back("more series have two sensors; --all lists them");
+    notes.push_back(
+        fmt::format("if a release before 0.11.0 stored the series of '{}', it did so in '{}'. "
+                    "Retire that sensor if it gets no more values",
+                    printable(sensor.name), printable(former->name)));
+  }
+}
+
 Result<> run(const Options& options, bool names_a_dataset) {
   if (options.why) return explain_lag(options);
   const std::unique_ptr<Admin> admin = TRY(options.common.connect_lightly(Role::reader, true));
+  // Among very many sensors, that search is too much for a command that monitoring repeats.
+  if (options.all) admin->wish(options.dataset, directory::wish_for({.globs = {R"(*[\\"]*)"}}));
   const Survey survey = TRY(take_survey(*admin));
   // A cluster with no dataset at all may not be ready yet.
   const bool may_be_missing = !names_a_dataset && !survey.catalog->datasets.empty();
@@ -192,6 +212,8 @@ Result<> run(const Options& options, bool names_a_dataset) {
                     std::back_inserter(diagnosis.warnings));
   if (auto note = note_on_unseen_credentials(admin->cluster(), *survey.catalog))
     diagnosis.notes.push_back(std::move(*note));
+  if (const Dataset* dataset = survey.catalog->find(options.dataset))
+    note_former_readings(*dataset, options.all, diagnosis.notes);
   options.common.print(to_json(diagnosis), describe(diagnosis, options.all));
   return {};
 }

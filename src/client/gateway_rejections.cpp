@@ -96,6 +96,14 @@ std::string explain(const Rejection& rejection, const Dataset& dataset) {
             "shows it; check the device's clock",
             record());
       }
+      // As line protocol has it, where the sender cannot choose a key.
+      if (rejection.key.session == 0 &&
+          std::cmp_equal(rejection.key.seq, rejection.time.time_since_epoch().count())) {
+        return fmt::format(
+            "{} has the timestamp of an earlier, different value, which stands: send finer "
+            "timestamps, or tell the series apart by a tag",
+            record());
+      }
       return fmt::format(
           "{} was written before with another time or other values, which stand: give a new record "
           "a new seq or session",

@@ -78,8 +78,21 @@ void append_number(std::string& out, double number, Notation notation) {
 }
 
 std::string text_in(ByteSpan value) {
-  const std::string padded(value.begin(), value.end());
-  return boost::locale::conv::utf_to_utf<char>(padded.c_str());
+  namespace utf = boost::locale::utf;
+  const auto end = std::ranges::find(value, 0);
+  std::string text;
+  for (auto at = value.begin(); at != end;) {
+    const auto start = at;
+    const utf::code_point letter = utf::utf_traits<char>::decode(at, end);
+    if (letter != utf::illegal && letter != utf::incomplete) {
+      text.append(start, at);
+    } else {
+      // The decoder may have passed sound letters before it gave up.
+      text += "\uFFFD";
+      at = start + 1;
+    }
+  }
+  return text;
 }
 
 void append_value(std::string& out, Field field, ByteSpan bytes, Notation notation) {

@@ -22,7 +22,7 @@ bool needs_guard(std::string_view text);
 void append_number(std::string& out, float number, Notation notation);
 void append_number(std::string& out, double number, Notation notation);
 
-// What a text channel holds, without its padding and any bytes that are not UTF-8.
+// What a text channel holds, without its padding. A byte that is not UTF-8 becomes U+FFFD.
 std::string text_in(ByteSpan value);
 
 // One channel's value, from the start of `bytes`. A blob is "0x" and hexadecimal digits.

@@ -43,6 +43,20 @@ std::string refusal_for_influx(Response& response, const Error& error) {
                                           {"error", error.message}});
 }
 
+// Telegraf's output for version 1 drops its batch after any status from 400 to 499.
+std::string refusal_for_influx_1(Response& response, const Error& error) {
+  if (response.status == 429) response.status = 503;
+  return refusal_for_influx(response, error);
+}
+
+// Unless the refusal has these words, which tell it that the dataset may be still to come.
+Result<std::shared_ptr<PointWriter>> writer_of(const std::string& dataset, Site& site) {
+  Result<std::shared_ptr<PointWriter>> writer = site.writers.of(dataset);
+  if (!writer && writer.error().code == ErrorCode::not_found)
+    writer.error().message.insert(0, "database not found: ");
+  return writer;
+}
+
 // `usage` is what a body gets for passing a limit.
 template <class T>
 Result<T> with_status_for_limits(Response& response, Result<T> result) {
@@ -70,7 +84,8 @@ Result<Arguments> take_arguments(Call& call) {
   return arguments;
 }
 
-// An agent drops its batch after 400 or 422, and sends it again after 503.
+// An agent drops its batch after 400 or 422, and sends it again after 503. But the words "partial
+// write" make it drop the batch whatever the status.
 Result<> answer(const PointsOutcome& outcome, bool is_version_2, Response& response) {
   if (outcome.reasons.empty()) {
     response.status = 204;
@@ -79,8 +94,9 @@ Result<> answer(const PointsOutcome& outcome, bool is_version_2, Response& respo
     return {};
   }
   std::string message = fmt::format(
-      "partial write: {} lines are unreadable, {} values are refused, and {} values are stored",
-      outcome.unreadable_lines, outcome.refused, outcome.saved + outcome.late + outcome.spooled);
+      "{}: {} lines are unreadable, {} values are refused, and {} values are stored",
+      outcome.is_worth_retrying ? "send it again" : "partial write", outcome.unreadable_lines,
+      outcome.refused, outcome.saved + outcome.late + outcome.spooled);
   for (const auto& [line, why] : outcome.reasons)
     message += fmt::format("\nline {}: {}", line, why);
   if (outcome.is_worth_retrying) return fail(ErrorCode::unavailable, "{}", message);
@@ -92,14 +108,15 @@ Result<> answer(const PointsOutcome& outcome, bool is_version_2, Response& respo
 
 Result<> serve_line_protocol(const Request& request, Call& call) {
   Response& response = call.response;
-  response.describe_refusal = refusal_for_influx;
+  const bool is_version_2 = request.path == influx_2_write_path;
+  response.describe_refusal = is_version_2 ? refusal_for_influx : refusal_for_influx_1;
   TRY(check_may_write(request, call.site));
   const Arguments arguments = TRY(take_arguments(call));
   const Allowance::Share turn = TRY(call.site.writes_in_progress.take(response.guest_name));
   const Coding coding = TRY(coding_of(request, response));
   const std::string body =
       TRY(with_status_for_limits(response, unpacked(TRY(response.read_body(too_large)), coding)));
-  const std::shared_ptr<PointWriter> writer = TRY(call.site.writers.of(arguments.dataset));
+  const std::shared_ptr<PointWriter> writer = TRY(writer_of(arguments.dataset, call.site));
   TRY(response.check_rights());
   const PointsOutcome outcome = TRY(with_status_for_limits(
       response, as_for_a_writer(call.site.writers.unless_stopping(
@@ -110,7 +127,7 @@ Result<> serve_line_protocol(const Request& request, Call& call) {
   counts.spooled_values += outcome.spooled;
   counts.refused_values += outcome.refused;
   counts.unreadable_lines += outcome.unreadable_lines;
-  return answer(outcome, request.path == influx_2_write_path, response);
+  return answer(outcome, is_version_2, response);
 }
 
 Result<> serve_ping(Call& call) {

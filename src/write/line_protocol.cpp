@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 #include <cmath>
 #include <cstring>
@@ -26,13 +27,18 @@ constexpr std::size_t escaped_size_max = 2 * directory::text_size_max;
 // Well inside the span of instants, which ends in 2116.
 constexpr Duration timestamp_max = std::chrono::years(140);
 
-// The first of `stops` at or after `at` that no backslash escapes, or the end of the line.
+constexpr std::string_view byte_order_mark = "\uFEFF";
+
+// What a backslash escapes. As in InfluxDB, only in a string is that ever another backslash.
+constexpr std::string_view escapes_in_a_tag = ", =";
+constexpr std::string_view escapes_in_a_name = ", =\"";
+constexpr std::string_view escapes_in_a_string = "\\\"";
+
+// The first of `Stops` at or after `at` that follows no backslash, or the end of the line.
 template <char... Stops>
 std::size_t find_unescaped(std::string_view text, std::size_t at) {
-  for (; at < text.size(); ++at) {
-    const char each = text[at];
-    if (each == '\n' || ((each == Stops) || ...)) break;
-    if (each == '\\' && at + 1 < text.size() && text[at + 1] != '\n') ++at;
+  for (; at < text.size() && text[at] != '\n'; ++at) {
+    if (((text[at] == Stops) || ...) && (at == 0 || text[at - 1] != '\\')) break;
   }
   return at;
 }
@@ -46,6 +52,25 @@ std::size_t find_end_of_series(std::string_view text, std::size_t at) {
 
 bool ends_a_token(char each) { return each == ',' || each == ' ' || each == '\r' || each == '\n'; }
 
+// Of the string whose text begins at `at`. It may be on a later line, or be the end of the text.
+std::size_t find_closing_quote(std::string_view text, std::size_t at) {
+  while (at < text.size() && text[at] != '"') at += text[at] == '\\' ? 2 : 1;
+  return std::min(at, text.size());
+}
+
+std::size_t find_line_break(std::string_view text, std::size_t at) {
+  return std::min(text.find('\n', at), text.size());
+}
+
+bool is_space(char each) { return each == ' ' || each == '\t' || each == '\r'; }
+
+// Files that were joined may each have a byte order mark.
+std::size_t skip_indent(std::string_view text, std::size_t at) {
+  if (text.substr(at).starts_with(byte_order_mark)) at += byte_order_mark.size();
+  while (at < text.size() && is_space(text[at])) ++at;
+  return at;
+}
+
 // A backslash before any other character stands for itself.
 std::string unescaped(std::string_view text, std::string_view escapable) {
   std::string plain;
@@ -56,8 +81,6 @@ std::string unescaped(std::string_view text, std::string_view escapable) {
   return plain;
 }
 
-std::string unescaped_key(std::string_view text) { return unescaped(text, "\\, ="); }
-
 void append_to_name(std::string& name, std::string_view part) {
   for (const char each : part) {
     if (each == '\\' || each == ',' || each == '=' || each == '/') name += '\\';
@@ -65,12 +88,14 @@ void append_to_name(std::string& name, std::string_view part) {
   }
 }
 
+enum class Reading : std::uint8_t { sound, out_of_range, malformed };
+
 template <class Number>
-std::optional<Number> number_in(std::string_view text) {
-  Number number{};
+Reading read_number(std::string_view text, Number& number) {
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
-  return number;
+  if (error == std::errc::invalid_argument || end != text.data() + text.size())
+    return Reading::malformed;
+  return error == std::errc{} ? Reading::sound : Reading::out_of_range;
 }
 
 std::optional<bool> boolean_in(std::string_view text) {
@@ -87,6 +112,13 @@ Field append_number(ChannelType type, Number number, Bytes& bytes) {
   return {type, sizeof number};
 }
 
+const char* flaw_of_string(const std::string& text) {
+  if (text.size() > string_size_max) return "a string has over 64 KiB";
+  if (text.find('\0') != std::string::npos) return "a string has a zero byte before its end";
+  // The conversion leaves out whatever is not UTF-8.
+  return boost::locale::conv::utf_to_utf<char>(text) == text ? nullptr : "a string is not UTF-8";
+}
+
 }  // namespace
 
 Result<Duration> parse_precision(std::string_view name) {
@@ -99,28 +131,53 @@ Result<Duration> parse_precision(std::string_view name) {
   return fail(ErrorCode::usage, "the precision is ns, us, ms, s, m or h");
 }
 
+std::optional<std::size_t> end_of_point(std::string_view text, std::size_t at, bool may_go_on) {
+  at = skip_indent(text, at);
+  std::size_t end = find_line_break(text, at);
+  if (text.substr(at).starts_with('#')) return end;
+  // A quote in the series or in a key is only a letter.
+  const std::string_view line = text.substr(0, end);
+  at = find_end_of_series(line, at);
+  do {
+    at = line.find("=\"", at + 1);
+    if (at == std::string_view::npos) return end;
+  } while (line[at - 1] == '\\');
+  for (bool is_malformed = false; at < end; ++at) {
+    const bool opens_a_value = text[at - 1] == '=' && text[at - 2] != '\\';
+    if (text[at] != '"' || (!opens_a_value && !is_malformed)) continue;
+    at = find_closing_quote(text, at + 1);
+    if (at == text.size()) return may_go_on ? std::nullopt : std::optional(end);
+    const bool ends_a_value = at + 1 == text.size() || ends_a_token(text[at + 1]);
+    // Such a quote opens a string of a later line.
+    if (at > end && !ends_a_value && text[at - 1] == '=') break;
+    // A sender that escapes no quotes has them in pairs, and its string goes on after each pair.
+    is_malformed |= !ends_a_value;
+    if (at > end) end = find_line_break(text, at);
+  }
+  return end;
+}
+
 void PointParser::skip_spaces() {
-  while (next() == ' ' || next() == '\t' || next() == '\r') ++at_;
+  while (is_space(next())) ++at_;
 }
 
 bool PointParser::find_point() {
   for (; at_ < text_.size(); ++at_, ++next_line_) {
-    skip_spaces();
-    if (next() == '#') at_ = std::min(text_.find('\n', at_), text_.size());
+    at_ = skip_indent(text_, at_);
+    if (next() == '#') at_ = find_line_break(text_, at_);
     if (next() != '\n') return true;
   }
   return false;
 }
 
-// After a mistake it goes on from the next line, since a quote may have been left open.
 const char* PointParser::read(Point& point) {
   const std::size_t start = at_;
   const std::size_t bytes_before = bytes_.size();
   line_ = next_line_;
   const char* mistake = read_point(point);
   if (mistake == nullptr) return nullptr;
-  at_ = std::min(text_.find('\n', start), text_.size());
-  next_line_ = line_;
+  at_ = end_of_point(text_, start, false).value_or(text_.size());
+  next_line_ = line_ + std::ranges::count(text_.substr(start, at_ - start), '\n');
   bytes_.resize(bytes_before);
   return mistake;
 }
@@ -139,7 +196,7 @@ const char* PointParser::read_point(Point& point) {
     Point::Value& value = point.values.emplace_back();
     value.key = take_to(find_unescaped<'=', ',', ' '>(text_, at_));
     if (value.key.empty() || next() != '=') return "a field is not KEY=VALUE";
-    if (value.key.size() > escaped_size_max) return "a field's key is too long";
+    if (value.key.size() > escaped_size_max) value.refusal = "a field's key is too long";
     ++at_;
     value.offset = static_cast<std::uint32_t>(bytes_.size());
     if (const char* mistake = next() == '"' ? read_string(value) : read_value(value))
@@ -180,22 +237,32 @@ std::optional<double> PointParser::take_short_decimal() {
   return is_negative ? -size : size;
 }
 
+const char* PointParser::read_integer(std::string_view token, Point::Value& value) {
+  std::int64_t number = 0;
+  const Reading reading = read_number(token.substr(0, token.size() - 1), number);
+  if (reading == Reading::malformed || (token.ends_with('u') && token.starts_with('-')))
+    return "an integer is malformed";
+  if (reading == Reading::out_of_range)
+    value.refusal = "an integer does not fit a signed one of 64 bits";
+  value.field = append_number(ChannelType::int64, number, bytes_);
+  return nullptr;
+}
+
 const char* PointParser::read_value(Point::Value& value) {
   if (const std::optional number = take_short_decimal()) {
     value.field = append_number(ChannelType::float64, *number, bytes_);
     return nullptr;
   }
-  std::string_view token = take_token();
+  const std::string_view token = take_token();
   if (token.empty()) return "a field has no value";
-  if (const char suffix = token.back(); suffix == 'i' || suffix == 'u') {
-    token.remove_suffix(1);
-    const std::optional number = number_in<std::int64_t>(token);
-    if (!number || (suffix == 'u' && token.starts_with('-')))
-      return "an integer is malformed, or does not fit a signed one of 64 bits";
-    value.field = append_number(ChannelType::int64, *number, bytes_);
-  } else if (const std::optional number = number_in<double>(token)) {
-    if (!std::isfinite(*number)) return "a float must be finite";
-    value.field = append_number(ChannelType::float64, *number, bytes_);
+  if (token.ends_with('i') || token.ends_with('u')) return read_integer(token, value);
+  double number = 0;
+  // Go spells infinity "+Inf".
+  if (const Reading reading = read_number(token == "+Inf" ? "Inf" : token, number);
+      reading != Reading::malformed) {
+    if (reading == Reading::out_of_range || !std::isfinite(number))
+      value.refusal = "a float must be finite, and fit 64 bits";
+    value.field = append_number(ChannelType::float64, number, bytes_);
   } else if (const std::optional truth = boolean_in(token)) {
     value.field = append_number<std::uint8_t>(ChannelType::boolean, *truth ? 1 : 0, bytes_);
   } else {
@@ -206,17 +273,23 @@ const char* PointParser::read_value(Point::Value& value) {
 
 // InfluxDB takes a string with a line break in it, and agents send them.
 const char* PointParser::read_string(Point::Value& value) {
-  const std::size_t start = ++at_;
-  const std::string_view bounded = text_.substr(0, start + 2 * string_size_max + 1);
-  for (; (at_ = find_unescaped<'"'>(bounded, at_)) < bounded.size() && next() == '\n'; ++at_)
-    ++next_line_;
-  const bool is_closed = at_ < bounded.size();
-  const std::string text = is_closed ? unescaped(text_.substr(start, at_++ - start), "\\\"") : "";
-  if (!is_closed || text.size() > string_size_max)
-    return "a string has no closing quote within 64 KiB";
-  if (text.find('\0') != std::string::npos) return "a string has a zero byte";
-  if (next() != ',' && next() != ' ' && next() != '\r' && next() != '\n')
-    return "something follows a string's closing quote";
+  const std::size_t start = at_ + 1;
+  at_ = find_closing_quote(text_, start);
+  if (at_ == text_.size()) return "a string has no closing quote";
+  const std::string_view escaped = text_.substr(start, at_++ - start);
+  const std::size_t line_breaks = std::ranges::count(escaped, '\n');
+  if (!ends_a_token(next())) {
+    return line_breaks > 0 ? "a string has no closing quote"
+                           : "something follows a string's closing quote";
+  }
+  next_line_ += line_breaks;
+  std::string text = unescaped(escaped, escapes_in_a_string);
+  // Devices pad their text with zeros, as a channel does.
+  text.resize(text.find_last_not_of('\0') + 1);
+  if (const char* refusal = flaw_of_string(text)) {
+    value.refusal = refusal;
+    text.clear();
+  }
   bytes_.insert(bytes_.end(), text.begin(), text.end());
   value.field = {ChannelType::text, static_cast<std::uint32_t>(text.size())};
   return nullptr;
@@ -226,11 +299,12 @@ const char* PointParser::read_time(Point& point) {
   point.time.reset();
   skip_spaces();
   if (next() == '\n') return nullptr;
-  const std::optional count = number_in<std::int64_t>(take_token());
-  if (!count) return "the timestamp is not a whole number of 64 bits";
-  if (*count < 0 || *count > timestamp_max / precision_)
+  std::int64_t count = 0;
+  if (read_number(take_token(), count) != Reading::sound)
+    return "the timestamp is not a whole number of 64 bits";
+  if (count < 0 || count > timestamp_max / precision_)
     return "the timestamp is not between 1970 and 2109: check the precision";
-  point.time = Instant{*count * precision_};
+  point.time = Instant{count * precision_};
   skip_spaces();
   return next() == '\n' ? nullptr : "something follows the timestamp";
 }
@@ -241,7 +315,7 @@ Result<Series> parse_series(std::string_view text) {
   std::size_t at = find_unescaped<','>(text, 0);
   if (at == 0) return fail(ErrorCode::invalid, "it has no measurement");
   Series series;
-  append_to_name(series.name, unescaped(text.substr(0, at), "\\, "));
+  append_to_name(series.name, unescaped(text.substr(0, at), escapes_in_a_name));
   while (at < text.size()) {
     const std::size_t start = at + 1;
     at = find_unescaped<','>(text, start);
@@ -250,8 +324,8 @@ Result<Series> parse_series(std::string_view text) {
     if (equals == 0 || equals + 1 >= tag.size() ||
         find_unescaped<'='>(tag, equals + 1) < tag.size())
       return fail(ErrorCode::invalid, "a tag is not KEY=VALUE");
-    series.tags.push_back(
-        {unescaped_key(tag.substr(0, equals)), unescaped_key(tag.substr(equals + 1))});
+    series.tags.push_back({unescaped(tag.substr(0, equals), escapes_in_a_tag),
+                           unescaped(tag.substr(equals + 1), escapes_in_a_tag)});
   }
   std::ranges::sort(series.tags);
   if (std::ranges::adjacent_find(series.tags, {}, &Tag::key) != series.tags.end())
@@ -265,8 +339,26 @@ Result<Series> parse_series(std::string_view text) {
 
 std::string Series::sensor_name(std::string_view key) const {
   std::string sensor = name + '/';
-  append_to_name(sensor, unescaped_key(key));
+  append_to_name(sensor, unescaped(key, escapes_in_a_name));
   return sensor;
+}
+
+// That release took two backslashes for one. It kept the one before a quote, and before an `=` of a
+// measurement.
+std::string former_name_of(std::string_view sensor) {
+  enum class Part : std::uint8_t { measurement, tags, field } part = Part::measurement;
+  std::string former;
+  for (std::size_t at = 0; at < sensor.size(); ++at) {
+    if (sensor.substr(at).starts_with(R"(\\\\)")) at += 2;
+    const std::string_view letter = sensor.substr(at, sensor[at] == '\\' ? 2 : 1);
+    at += letter.size() - 1;
+    if (letter == ",") part = Part::tags;
+    if (letter == "/") part = Part::field;
+    if ((letter == "\"" && part != Part::tags) || (letter == "\\=" && part == Part::measurement))
+      former += R"(\\)";
+    former += letter;
+  }
+  return former;
 }
 
 Result<SensorSpec> spec_of(std::string sensor, const Series& series, Field first) {

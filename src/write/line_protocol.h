@@ -15,14 +15,19 @@ Result<Duration> parse_precision(std::string_view name);
 struct Point {
   struct Value {
     std::string_view key;
-    Field field;               // A float64, int64 or boolean, or text of the size that it has.
-    std::uint32_t offset = 0;  // Of its bytes, which are as a record has them.
+    Field field;                    // A float64, int64 or boolean, or text of the size that it has.
+    std::uint32_t offset = 0;       // Of its bytes, which are as a record has them.
+    const char* refusal = nullptr;  // Why it cannot be stored. The line's other values can.
   };
 
   std::string_view series;  // The measurement and the tags, which `parse_series` checks.
   std::vector<Value> values;
   std::optional<Instant> time;
 };
+
+// Where the line that begins at `at` ends, which is at the first line break in no string. A quote
+// that was left open makes no string. Empty if only text that `may_go_on` can tell.
+std::optional<std::size_t> end_of_point(std::string_view text, std::size_t at, bool may_go_on);
 
 class PointParser {
  public:
@@ -45,6 +50,7 @@ class PointParser {
   std::string_view take_token();
   const char* read_point(Point& point);
   std::optional<double> take_short_decimal();
+  const char* read_integer(std::string_view token, Point::Value& value);
   const char* read_value(Point::Value& value);
   const char* read_string(Point::Value& value);
   const char* read_time(Point& point);
@@ -67,6 +73,9 @@ struct Series {
 
 Result<Series> parse_series(std::string_view text);
 
+// The name that release 0.10.0 gave to the same field, by its other reading of backslashes.
+std::string former_name_of(std::string_view sensor);
+
 // The sensor that a field registers with its first value.
 Result<SensorSpec> spec_of(std::string sensor, const Series& series, Field first);
 
@@ -78,6 +87,20 @@ inline bool fits(Field value, const std::vector<Channel>& channels) {
   return channels.size() == 1 && fits(value, channels[0].field);
 }
 Error misfit(Field value, const std::string& sensor, const std::vector<Channel>& channels);
+
+// Agents round their times, by up to a second. Such a value is held until it is due, or it would be
+// `future`.
+class EarlyTimes {
+ public:
+  EarlyTimes(Instant now, Duration max_skew) : from_(now + max_skew / 2), to_(now + std::chrono::seconds(1)) {}
+
+  bool has(Instant time) const { return time > from_ && time <= to_; }
+  Duration wait_for(Instant time) const { return time - from_; }
+
+ private:
+  Instant from_;
+  Instant to_;
+};
 
 // A timed value's key has this `seq`, in session 0. From 2007 on that makes it an automatic key, so
 // it promises no order, and no gap is waited for. Anything earlier is late in a live dataset.

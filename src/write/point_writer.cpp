@@ -1,8 +1,11 @@
 #include "write/point_writer.h"
 
+#include <thread>
+
 #include "base/bytes.h"
 #include "base/fail.h"
 #include "formats/characters.h"
+#include "runtime/clock.h"
 #include "write/registration.h"
 
 namespace freezeframe {
@@ -83,7 +86,8 @@ class PointWriter::Body {
   void add(Value value, SensorId sensor, const Schema& schema, const Dataset& dataset);
   Result<> adopt_found();
   Result<> register_new(const std::string& sensor_class);
-  Result<> append(SharedGateway::Caller& caller);
+  Result<> append_when_due(SharedGateway::Caller& caller);
+  Result<> append(std::span<const Value> values, SharedGateway::Caller& caller);
   void on_verdicts(const CallersVerdicts& own);
 
   PointWriter& writer_;
@@ -109,9 +113,9 @@ Result<PointsOutcome> PointWriter::Body::write(const std::string& sensor_class) 
     SharedGateway::Caller caller(*writer_.shared_, parser_.line() + 1,
                                  std::bind_front(&Body::on_verdicts, this));
     // P10. No value waits for another sensor's registration, in which it could become late.
-    TRY(append(caller));
+    TRY(append_when_due(caller));
     TRY(register_new(sensor_class));
-    TRY(append(caller));
+    TRY(append_when_due(caller));
     TRY(caller.settle());
   }
   PointsOutcome all = std::move(of_verdicts_);
@@ -148,6 +152,11 @@ void PointWriter::Body::take(const Point& point, const Targets* targets) {
   std::shared_ptr<const Series> series;
   std::size_t next = 0;
   for (const Point::Value& given : point.values) {
+    if (given.refusal != nullptr) {
+      ++outcome_.refused;
+      add_reason(outcome_, parser_.line(), [&] { return given.refusal; });
+      continue;
+    }
     Value value{.time = point.time.value_or(end_of_time),
                 .line = static_cast<std::uint32_t>(parser_.line()),
                 .field = given.field,
@@ -243,12 +252,30 @@ Result<> PointWriter::Body::register_new(const std::string& sensor_class) {
   return {};
 }
 
-Result<> PointWriter::Body::append(SharedGateway::Caller& caller) {
+Result<> PointWriter::Body::append_when_due(SharedGateway::Caller& caller) {
+  const EarlyTimes early(wall_now(), dataset_.max_skew);
+  const auto began = std::chrono::steady_clock::now();
+  const auto is_due = [&](const Value& value) { return !early.has(value.time); };
+  auto held = std::ranges::stable_partition(std::ranges::find_if_not(values_, is_due),
+                                            values_.end(), is_due)
+                  .begin();
+  TRY(append({values_.begin(), held}, caller));
+  std::ranges::stable_sort(held, values_.end(), {}, &Value::time);
+  while (held != values_.end()) {
+    std::this_thread::sleep_until(began + early.wait_for(held->time));
+    const auto later = std::ranges::upper_bound(held, values_.end(), held->time, {}, &Value::time);
+    TRY(append({std::exchange(held, later), later}, caller));
+  }
+  values_.clear();
+  return {};
+}
+
+Result<> PointWriter::Body::append(std::span<const Value> values, SharedGateway::Caller& caller) {
   std::vector<Offer> offers;
-  offers.reserve(std::min(values_.size(), offers_per_append));
+  offers.reserve(std::min(values.size(), offers_per_append));
   std::vector<Bytes> padded;
   std::size_t padded_bytes = 0;
-  for (const Value& value : values_) {
+  for (const Value& value : values) {
     ByteSpan bytes = ByteSpan(bytes_).subspan(value.offset, value.field.size);
     if (value.padded_size > bytes.size()) {
       padded.emplace_back(bytes.begin(), bytes.end()).resize(value.padded_size);
@@ -264,15 +291,14 @@ Result<> PointWriter::Body::append(SharedGateway::Caller& caller) {
          .values = bytes,
          .ticket = value.line});
     if (offers.size() < offers_per_append && padded_bytes < padded_bytes_per_append &&
-        &value != &values_.back())
+        &value != &values.back())
       continue;
     TRY(caller.append(offers));
     offers.clear();
     padded.clear();
     padded_bytes = 0;
   }
-  appended_ += values_.size();
-  values_.clear();
+  appended_ += values.size();
   return {};
 }
 

@@ -4,15 +4,23 @@
 #include <unordered_set>
 
 #include "base/fail.h"
+#include "directory/registration.h"
 
 namespace freezeframe {
 namespace {
 
-using Reasons = std::unordered_map<std::string, std::string>;
+struct Refusals {
+  std::unordered_map<std::string, std::string> by_name;
+  std::optional<std::string> of_all;  // Such as a limit of the dataset.
+};
 
 // One bad sensor fails a whole request, so that is halved until the bad ones stand alone.
 Result<> declare(Gateway& gateway, const std::vector<SensorSpec>& specs, Registration& done,
-                 Reasons& refused) {
+                 Refusals& refused) {
+  if (refused.of_all) {
+    for (const SensorSpec& spec : specs) refused.by_name.emplace(spec.name, *refused.of_all);
+    return {};
+  }
   const Result<std::vector<SensorId>> ids = gateway.declare(specs);
   if (ids) {
     for (std::size_t i = 0; i < specs.size(); ++i) done.taken_on.emplace(specs[i].name, (*ids)[i]);
@@ -20,7 +28,9 @@ Result<> declare(Gateway& gateway, const std::vector<SensorSpec>& specs, Registr
   }
   if (ids.error().code != ErrorCode::invalid) return fail(ids.error());
   if (specs.size() == 1) {
-    refused.emplace(specs[0].name, ids.error().message);
+    const std::string& why = ids.error().message;
+    refused.by_name.emplace(specs[0].name, why);
+    if (why.starts_with("dataset ")) refused.of_all = why;
     return {};
   }
   const auto middle = specs.begin() + std::ssize(specs) / 2;
@@ -62,7 +72,12 @@ Result<Registration> register_sensors(Gateway& gateway, const std::string& datas
   for (const InputLine& line : lines) {
     const std::string& name = line.record.sensor;
     if (listed.contains(name)) continue;
-    if (const Sensor* sensor = registered.find(name); sensor != nullptr && !sensor->retired) {
+    if (const Sensor* sensor = registered.find(name)) {
+      if (sensor->retired) {
+        done.refused.emplace(line.ticket,
+                             directory::facts_after_registering(*sensor, {name}).error().message);
+        continue;
+      }
       known.push_back(sensor->id);
       done.taken_on.emplace(name, sensor->id);
       listed.insert(name);
@@ -79,7 +94,7 @@ Result<Registration> register_sensors(Gateway& gateway, const std::string& datas
     scratch.clear();
     const Result<> fits = spec ? line.pack(spec->channels, scratch) : fail(spec.error());
     if (fits) {
-      if (registered.find(name) == nullptr) spec->sensor_class = sensor_class;
+      spec->sensor_class = sensor_class;
       specs.push_back(std::move(*spec));
       listed.insert(name);
     } else {
@@ -87,11 +102,11 @@ Result<Registration> register_sensors(Gateway& gateway, const std::string& datas
     }
   }
   if (!known.empty()) TRY(gateway.adopt(known));
-  Reasons refused;
+  Refusals refused;
   if (!specs.empty()) TRY(declare(gateway, specs, done, refused));
   for (const InputLine& line : lines) {
-    const auto why = refused.find(line.record.sensor);
-    if (why != refused.end()) done.refused.emplace(line.ticket, why->second);
+    const auto why = refused.by_name.find(line.record.sensor);
+    if (why != refused.by_name.end()) done.refused.emplace(line.ticket, why->second);
   }
   return done;
 }

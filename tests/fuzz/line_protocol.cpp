@@ -55,6 +55,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       const std::string_view before = text.substr(0, point.series.data() - text.data());
       CHECK(std::ranges::count(before, '\n') + 1 == std::ptrdiff_t(parser.line()), "its number");
       check_point(point, bytes);
+      const std::size_t end = end_of_point(text, before.size(), false).value_or(0);
+      CHECK(point.values.back().key.data() < text.data() + end, "a pipe does not cut a sound line");
     }
     CHECK(parser.line() > last_line, "it moves on");
   }

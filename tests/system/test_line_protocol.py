@@ -4,13 +4,14 @@ import gzip
 import http.client
 import json
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from typing import Any
 
 import pytest
 from harness import PATIENCE_S, Cluster, eventually
+from nodes import paused, status
 from served import PORT, Site
-from usage import SECOND, now, rows, save
+from usage import MS, SECOND, nanos, now, rows, save
 
 V1 = "/write?db=live"
 V2 = "/api/v2/write?org=grid&bucket=live"
@@ -49,7 +50,7 @@ def test_each_field_is_a_sensor_and_a_retry_stores_nothing_twice(site: Site) -> 
     assert (code, headers["Freezeframe-Late-Values"]) == (204, "0")
     code, refusal = post(site, f"bus,bay=a/1,kv=230 v=9 {at}000")
     assert (code, refusal["code"]) == (422, "unprocessable entity")
-    assert "line 1: conflict" in refusal["message"]
+    assert "line 1: conflict" in refusal["message"] and "seq" not in refusal["message"]
     name = r"bus,bay=a\/1,kv=230/"
     assert stored(site.cluster, start, "--tag", "bay=a/1") == [
         (name + "n", 2), (name + "on", True), (name + "state", "closed"), (name + "v", 0.5),
@@ -136,3 +137,69 @@ def test_write_answers_each_line_once(trio: Cluster) -> None:
     assert [each["status"] for each in answers] == ["saved", "invalid", "invalid", "saved"]
     assert answers[2]["error"].startswith("line 4: field type conflict")
     assert stored(trio, start, "--tag", "t=1") == [("a,t=1/s", "x"), ("a,t=1/v", 1), ("a,t=1/w", 2)]
+
+
+def test_a_pipe_reads_what_http_reads(site: Site) -> None:
+    def text(series: str) -> str:
+        return (f'\ufeff{series} s="a\nbreaker open=1\nb",x=NaN,model="RX7\0"\n'
+                f'{series} s="c\nbreaker open=1\nd",x=oops\n{series} s="open\n{series} v=1\n')
+
+    start = now()
+    code, refusal = post(site, text("http").encode())
+    done = site.cluster("write", "--format", "line", input=text("pipe"), expect=9)
+    errors = [json.loads(answer).get("error") for answer in done.stdout.splitlines()]
+    assert code == 400 and errors == [*refusal["message"].splitlines()[1:], None]
+    assert [error.split(":")[0] for error in errors[:-1]] == ["line 1", "line 4", "line 7"]
+    assert stored(site.cluster, start) == [
+        (f"{series}/{field}", value) for series in ("http", "pipe")
+        for field, value in (("model", "RX7"), ("s", "a\nbreaker open=1\nb"), ("v", 1))]
+
+
+def test_a_time_that_was_rounded_up_is_held_until_it_is_due(site: Site) -> None:
+    start, times = now(), []
+    for series in "http", "pipe":
+        times.append(time.time_ns() + 950 * MS)
+        text = f"{series} v=1 {times[-1]}\n{series} v=2 {times[-1] - 300 * MS}\n"
+        if series == "http":
+            assert post(site, text)[0] == 204
+        else:
+            site.cluster("write", "--format", "line", input=text)
+    site.cluster("dataset", "set", "live", "--lateness", "2ms")
+    found = rows(site.cluster, "range", start, f"@{times[-1]}", "--wait", "60s")
+    assert [nanos(each["time"]) for each in found if each["values"]["value"] == 1] == times
+    assert len(found) == 4
+
+
+def test_no_refusal_that_passes_makes_an_agent_of_version_1_drop_its_batch(site: Site) -> None:
+    assert "database not found" in post(site, "a v=1", "/write?db=to-come")[1]["error"]
+    assert post(site, "a v=1")[0] == 204
+    with ThreadPoolExecutor(40) as pool, paused(site.cluster, 0, 1, 2):
+        posts = [pool.submit(post, site, "a v=2", V1) for _ in range(40)]
+        code, refusal = next(as_completed(posts)).result()
+    assert code == 503 and "partial write" not in refusal["error"]
+
+
+def test_retired_series_are_refused_with_no_request_for_each(site: Site) -> None:
+    body = "".join(f"old,n={n} v=1\n" for n in range(20_000)) + "sound v=1"
+    assert post(site, body)[0] == 204
+    site.cluster("sensors", "old,*", "--retire")
+
+    def refusal() -> str:
+        code, answer = post(site, body)
+        return str(answer["message"]) if code == 422 else ""
+
+    eventually(lambda: "20000 values are refused, and 1 values are stored" in refusal())
+    # Nothing can be declared now, so the answer shows that nothing was.
+    with paused(site.cluster, 0, 1, 2):
+        code, answer = post(site, "old,n=1 v=1")
+    assert code == 422 and "is retired" in answer["message"]
+
+
+def test_status_names_a_series_that_an_earlier_release_read_otherwise(site: Site) -> None:
+    save(site.cluster, r"point,path=\\plant/v")
+    assert "before 0.11.0" not in site.cluster("status").stdout
+    assert post(site, r"point,path=\\plant v=1")[0] == 204
+    [note] = [each for each in status(site.cluster)["notes"] if "before 0.11.0" in each]
+    assert note.count("plant") == 2
+    site.cluster("sensors", "point,path=??plant/v", "--retire")
+    assert "before 0.11.0" not in site.cluster("status").stdout

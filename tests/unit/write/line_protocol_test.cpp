@@ -17,6 +17,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 std::string show_value(const Point::Value& value, const Bytes& bytes) {
+  if (value.refusal != nullptr) return fmt::format("refused: {}", value.refusal);
   const std::uint8_t* own = bytes.data() + value.offset;
   if (value.field.type == ChannelType::float64) return fmt::format("{}", load<double>(own));
   if (value.field.type == ChannelType::int64) return fmt::format("{}i", load<std::int64_t>(own));
@@ -72,11 +73,11 @@ TEST(LineProtocol, CommentsBlankLinesAndCarriageReturnsArePassed) {
 }
 
 TEST(LineProtocol, EscapesAreUndoneAndNamesStayApart) {
-  EXPECT_THAT(read_points(R"(a\ b\,c=d,k\=\ =x\,y\\ f\ \==1)"),
-              ElementsAre(R"(1: a b\,c\=d,k\= =x\,y\\/f \= 1)"));
+  EXPECT_THAT(read_points(R"(a\ b\,c=d,k\=\ =x\,y\\z f\ \"\==1)"),
+              ElementsAre(R"(1: a b\,c\=d,k\= =x\,y\\\\z/f "\= 1)"));
   EXPECT_THAT(
-      read_points("a/b c=1\na b/c=1\na\\\\ b=1\na,t=C:\\x v=1"),
-      ElementsAre(R"(1: a\/b/c 1)", R"(2: a/b\/c 1)", R"(3: a\\/b 1)", R"(4: a,t=C:\\x/v 1)"));
+      read_points("a/b c=1\na b/c=1\na\\\\ c b=1\na,t=C:\\x v=1"),
+      ElementsAre(R"(1: a\/b/c 1)", R"(2: a/b\/c 1)", R"(3: a\\ c/b 1)", R"(4: a,t=C:\\x/v 1)"));
   EXPECT_THAT(parse_series(R"(a,b=x/\ y)").value().tags, ElementsAre(Tag{"b", "x/ y"}));
 }
 
@@ -102,17 +103,12 @@ TEST(LineProtocol, ABadLineIsNamedAndCostsNoOther) {
       {"a v=1, 5", "a field is not"},
       {"a =1", "a field is not"},
       {"a w=1,v=", "no value"},
-      {"a v=NaN", "finite"},
-      {"a v=-inf", "finite"},
-      {"a v=1e999", "not a number"},
       {"a v=0x10", "not a number"},
       {"a v=tRUE", "not a number"},
       {"a v=1.5i", "integer"},
       {"a v=-1u", "integer"},
-      {"a v=9223372036854775808u", "integer"},
       {"a v=\"open", "no closing quote"},
       {"a v=\"x\"y", "follows a string"},
-      {"a v=\"" + std::string(65'537, 'x') + "\"", "64 KiB"},
       {"a v=1 1.5", "timestamp"},
       {"a v=1 -1", "precision"},
       {"a v=1 1700000000000", "precision"},
@@ -124,6 +120,63 @@ TEST(LineProtocol, ABadLineIsNamedAndCostsNoOther) {
         ElementsAre("1: x/v 1", AllOf(testing::StartsWith("2: "), HasSubstr(why)), "3: y/v 2"))
         << line.substr(0, 50);
   }
+}
+
+TEST(LineProtocol, OnlyInAStringDoesABackslashEscapeAnother) {
+  EXPECT_THAT(parse_series(R"(a,p=\\plant\kv,q=bay\\ 2,r=x\\,y)").value().tags,
+              ElementsAre(Tag{"p", R"(\\plant\kv)"}, Tag{"q", R"(bay\ 2)"}, Tag{"r", R"(x\,y)"}));
+  EXPECT_THAT(read_points(R"(a s="x\\",v=1)"), ElementsAre(R"(1: a/s <x\>)", "1: a/v 1"));
+}
+
+TEST(LineProtocol, ANameTellsWhatAnEarlierReleaseMadeOfItsSeries) {
+  const auto former = [](std::string_view series, std::string_view key) {
+    return former_name_of(parse_series(series).value().sensor_name(key));
+  };
+  EXPECT_EQ(former(R"(a,p=\\plant\kv)", "v"), R"(a,p=\\plant\\kv/v)");
+  EXPECT_EQ(former(R"(a\=b,p=x\="y")", R"(\"v\=)"), R"(a\\\=b,p=x\="y"/\\"v\=)");
+  EXPECT_EQ(former("a,p=x/y", "v"), R"(a,p=x\/y/v)");
+}
+
+TEST(LineProtocol, ARefusedValueCostsNoOther) {
+  using namespace std::string_literals;
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"NaN", "finite"},
+      {"-inf", "finite"},
+      {"+Inf", "finite"},
+      {"1e999", "fit"},
+      {"9223372036854775808u", "fit"},
+      {"-9223372036854775809i", "fit"},
+      {"\"a\0b\""s, "zero byte"},
+      {"\"Temp\xE9rature\"", "UTF-8"},
+      {'"' + std::string(200'000, 'x') + '"', "64 KiB"}};
+  for (const auto& [value, why] : cases) {
+    EXPECT_THAT(
+        read_points("a u=1,v=" + value + ",w=2"),
+        ElementsAre("1: a/u 1", AllOf(HasSubstr("a/v refused"), HasSubstr(why)), "1: a/w 2"))
+        << value.substr(0, 50);
+  }
+  EXPECT_THAT(read_points("a s=\"RX7\0\0\""s), ElementsAre("1: a/s <RX7>"));
+}
+
+TEST(LineProtocol, NoLineInAStringIsAPointWhateverElseIsWrong) {
+  for (const std::string_view point :
+       {"log m=\"a\nbreaker open=1\nb\",x=oops", "log x=oops,m=\"a\nbreaker open=1\nb\"",
+        "log,t=a b m=\"a\nbreaker open=1\nb\"", "log m=\"a\nbreaker open=1\nb\" soon",
+        "log m=\"say \"hi\"\nbreaker open=1\nb\"", "log m=\"a\nbreaker open=1\nsay \"hi\"\""}) {
+    EXPECT_THAT(read_points(std::string(point) + "\nc s=\"t\""),
+                ElementsAre(testing::StartsWith("1: "), "4: c/s <t>"))
+        << point;
+  }
+}
+
+TEST(LineProtocol, AQuoteThatIsLeftOpenIsNotClosedByALaterString) {
+  EXPECT_THAT(read_points("a s=\"open\nb v=1\nc s=\"t\",e=\"\""),
+              ElementsAre(HasSubstr("no closing quote"), "2: b/v 1", "3: c/s <t>", "3: c/e <>"));
+}
+
+TEST(LineProtocol, AByteOrderMarkIsNoPartOfAName) {
+  EXPECT_THAT(read_points("\uFEFFa v=1\n\uFEFF# b\n\uFEFFc v=2"),
+              ElementsAre("1: a/v 1", "3: c/v 2"));
 }
 
 TEST(LineProtocol, AChannelTakesOnlyItsOwnTypeAndHasRoomForLongerStrings) {
