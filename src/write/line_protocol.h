@@ -92,7 +92,8 @@ Error misfit(Field value, const std::string& sensor, const std::vector<Channel>&
 // `future`.
 class EarlyTimes {
  public:
-  EarlyTimes(Instant now, Duration max_skew) : from_(now + max_skew / 2), to_(now + std::chrono::seconds(1)) {}
+  EarlyTimes(Instant now, Duration max_skew)
+      : from_(now + max_skew / 2), to_(now + std::chrono::seconds(1)) {}
 
   bool has(Instant time) const { return time > from_ && time <= to_; }
   Duration wait_for(Instant time) const { return time - from_; }

@@ -18,15 +18,13 @@
 #include "runtime/threads.h"
 #include "text/time_text.h"
 #include "write/answer_printer.h"
+#include "write/line_cutter.h"
 #include "write/registration.h"
 
 namespace freezeframe {
 namespace {
 
 constexpr std::size_t read_size = 256 << 10;
-
-// Room for the largest record: a megabyte of values, in hexadecimal or as 16,384 named numbers.
-constexpr std::size_t line_size_max = 16 << 20;
 
 // Lines with no answer yet. Past it, input waits for as long as answers keep coming.
 constexpr std::size_t unprinted_max = 1 << 17;
@@ -51,8 +49,8 @@ constexpr std::uint64_t tickets_of_a_stream = std::uint64_t{1} << 56;
 // P10. Input waits no longer for a cluster that is silent, since live lines may be behind it.
 constexpr Duration silence_max = 100ms;
 
-// How often a registration is looked at, while no input comes.
-constexpr int registering_ms = 1;
+// How often a registration or a held value is looked at, while no input comes.
+constexpr int busy_ms = 1;
 
 // Keys given without a session rank above those that the gateway makes up, which saves look-ups.
 constexpr std::uint32_t default_session = 1;
@@ -116,11 +114,11 @@ class LineWriter {
   Result<bool> wait_for_input();
   Result<> wait_for_room();
   Result<> watch_answers();
-  Result<std::size_t> read_some();
-  void cut_lines(std::size_t fresh_from);
-  void take_line(std::string_view text);
+  Result<std::string_view> read_some();
+  void take_line(std::size_t number, std::optional<std::string_view> text);
   void take_point(std::string_view text, Duration precision);
   void take(InputLine line);
+  bool has_one_due() const { return !early_.empty() && early_.begin()->first <= steady_now(); }
   void refuse_line(const std::string& why) { printer_.refuse(printer_.expect(line_number_), why); }
   Result<> advance();
   Result<> append_all();
@@ -138,6 +136,7 @@ class LineWriter {
   int overdue_ms_;
   std::size_t live_unprinted_max_;
   bool is_live_ = false;
+  Duration max_skew_{};  // As of the last read.
   std::size_t wait_at_ = unprinted_max;
   std::optional<std::uint64_t> stalled_at_;  // So many answers were out when they stopped coming.
   AnswerPrinter& printer_;
@@ -145,8 +144,8 @@ class LineWriter {
   // With a spool: the tickets of appended records that may still lack answers.
   std::vector<std::uint64_t> unsettled_;
   std::string chunk_ = std::string(read_size, '\0');
-  std::string buffer_;
-  bool overlong_ = false;  // The start of the line in `buffer_` has been thrown away.
+  LineCutter cutter_{given_.precision.has_value(), std::bind_front(&LineWriter::take_line, this)};
+  std::multimap<Uptime, InputLine> early_;  // By when each is due.
   std::size_t line_number_ = 0;
   std::vector<InputLine> lines_;  // Not yet appended.
   std::unordered_map<std::string, SensorId> taken_on_;
@@ -164,14 +163,22 @@ Result<> LineWriter::read_all() {
   for (bool ended = false; !ended;) {
     // What its sender has put in the pipe by now is still taken.
     const bool stops = is_stopping(given_);
-    if (TRY(wait_for_input())) {
-      const std::size_t before = buffer_.size();
-      ended = TRY(read_some()) == 0;
-      if (ended) buffer_ += '\n';
-      cut_lines(before);
+    const Uptime ready_since = steady_now();
+    const bool has_input = TRY(wait_for_input());
+    const Duration waited = steady_now() - ready_since;
+    if (has_input) {
+      const std::string_view bytes = TRY(read_some());
+      ended = bytes.empty();
+      max_skew_ = gateway_.catalog()->find(dataset_)->max_skew;
+      // That wait was for the quote that was open then, which these bytes may close.
+      const std::optional<std::size_t> open = cutter_.unfinished();
+      ended ? cutter_.end() : cutter_.add(bytes);
+      if (cutter_.unfinished() == open) cutter_.waited(waited);
+    } else {
+      cutter_.waited(waited);
     }
-    if (stops && !buffer_.empty()) {
-      ++line_number_;
+    if (stops && cutter_.unfinished()) {
+      line_number_ = *cutter_.unfinished();
       refuse_line("it had not ended when the writer was stopped");
     }
     ended = ended || stops;
@@ -214,14 +221,16 @@ Result<> LineWriter::wait_for_room() {
   return {};
 }
 
-// False if a registration ends first, or it is to stop.
+// False if there is other work first, or it is to stop.
 Result<bool> LineWriter::wait_for_input() {
   pollfd waiting{given_.input, POLLIN, 0};
-  while (!has_registered() && !is_stopping(given_)) {
+  while (!has_registered() && !has_one_due() && !is_stopping(given_)) {
     TRY(watch_answers());
     const bool looks_again = printer_.unprinted() > 0 || flushing_.valid() || given_.should_stop;
-    const int idle_ms = looks_again ? overdue_ms_ : -1;
-    if (poll(&waiting, 1, registering_.valid() ? registering_ms : idle_ms) > 0) return true;
+    const int idle_ms = looks_again || cutter_.awaits_a_quote() ? overdue_ms_ : -1;
+    const bool is_busy = registering_.valid() || !early_.empty();
+    if (poll(&waiting, 1, is_busy ? busy_ms : idle_ms) > 0) return true;
+    if (cutter_.awaits_a_quote()) break;
   }
   return is_stopping(given_) && poll(&waiting, 1, 0) > 0;
 }
@@ -243,37 +252,22 @@ Result<> LineWriter::watch_answers() {
   return {};
 }
 
-Result<std::size_t> LineWriter::read_some() {
+Result<std::string_view> LineWriter::read_some() {
   ssize_t count = 0;
   do {
     count = read(given_.input, chunk_.data(), chunk_.size());
   } while (count < 0 && errno == EINTR);
   if (count < 0) return fail(ErrorCode::failed, "cannot read the input: {}", std::strerror(errno));
-  buffer_.append(chunk_, 0, static_cast<std::size_t>(count));
-  return static_cast<std::size_t>(count);
+  return std::string_view(chunk_).substr(0, static_cast<std::size_t>(count));
 }
 
-void LineWriter::cut_lines(std::size_t fresh_from) {
-  std::size_t start = 0;
-  for (std::size_t end = buffer_.find('\n', fresh_from); end != std::string::npos;
-       end = buffer_.find('\n', start)) {
-    take_line(std::string_view(buffer_).substr(start, end - start));
-    start = end + 1;
-  }
-  buffer_.erase(0, start);
-  if (buffer_.size() > line_size_max) {
-    overlong_ = true;
-    buffer_.clear();
-  }
-}
-
-void LineWriter::take_line(std::string_view text) {
-  ++line_number_;
-  if (std::exchange(overlong_, false))
-    return refuse_line(fmt::format("it is longer than {} MiB", line_size_max >> 20U));
-  if (given_.precision) return take_point(text, *given_.precision);
-  if (text.find_first_not_of(" \t\r") == std::string_view::npos) return;
-  Result<JsonRecord> record = parse_json_record(text);
+void LineWriter::take_line(std::size_t number, std::optional<std::string_view> text) {
+  line_number_ = number;
+  if (!text)
+    return refuse_line(fmt::format("it is longer than {} MiB", LineCutter::line_size_max >> 20U));
+  if (given_.precision) return take_point(*text, *given_.precision);
+  if (text->find_first_not_of(" \t\r") == std::string_view::npos) return;
+  Result<JsonRecord> record = parse_json_record(*text);
   if (!record) return refuse_line(record.error().message);
   take({printer_.expect(line_number_), std::move(*record)});
 }
@@ -287,14 +281,25 @@ void LineWriter::take_point(std::string_view text, Duration precision) {
   Result<Series> parsed = parse_series(point.series);
   if (!parsed) return refuse_line(parsed.error().message);
   const auto series = std::make_shared<const Series>(std::move(*parsed));
+  const EarlyTimes early(wall_now(), max_skew_);
   for (const Point::Value& value : point.values) {
+    const std::uint64_t ticket = printer_.expect(line_number_, &value == &point.values.back());
+    if (value.refusal != nullptr) {
+      printer_.refuse(ticket, value.refusal);
+      continue;
+    }
     const ByteSpan own = ByteSpan(bytes).subspan(value.offset, value.field.size);
-    take({printer_.expect(line_number_, &value == &point.values.back()),
-          {.sensor = series->sensor_name(value.key),
-           .time = point.time,
-           .session = 0,
-           .seq = point.time ? std::optional(seq_at(*point.time)) : std::nullopt},
-          FieldValue{series, value.field, {own.begin(), own.end()}}});
+    InputLine line{ticket,
+                   {.sensor = series->sensor_name(value.key),
+                    .time = point.time,
+                    .session = 0,
+                    .seq = point.time ? std::optional(seq_at(*point.time)) : std::nullopt},
+                   FieldValue{series, value.field, {own.begin(), own.end()}}};
+    if (point.time && early.has(*point.time)) {
+      early_.emplace(steady_now() + early.wait_for(*point.time), std::move(line));
+    } else {
+      take(std::move(line));
+    }
   }
 }
 
@@ -304,14 +309,19 @@ void LineWriter::take(InputLine line) {
 }
 
 Result<> LineWriter::advance() {
+  while (has_one_due()) take(std::move(early_.extract(early_.begin()).mapped()));
   if (has_registered()) TRY(end_registration());
   TRY(take_on_sensors());
   return append(take_ready_lines());
 }
 
 Result<> LineWriter::append_all() {
-  while (registering_.valid()) {
-    registering_.wait();
+  while (registering_.valid() || !early_.empty()) {
+    if (early_.empty()) {
+      registering_.wait();
+    } else {
+      std::this_thread::sleep_for(1ms);
+    }
     TRY(advance());
   }
   return {};

@@ -165,7 +165,7 @@ def test_a_time_that_was_rounded_up_is_held_until_it_is_due(site: Site) -> None:
         else:
             site.cluster("write", "--format", "line", input=text)
     site.cluster("dataset", "set", "live", "--lateness", "2ms")
-    found = rows(site.cluster, "range", start, f"@{times[-1]}", "--wait", "60s")
+    found = rows(site.cluster, "range", start, f"@{times[-1]}")
     assert [nanos(each["time"]) for each in found if each["values"]["value"] == 1] == times
     assert len(found) == 4
 
