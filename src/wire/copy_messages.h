@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "freezeframe/error.h"
-#include "wire/tier_facts.h"
+#include "wire/epoch.h"
 
 namespace freezeframe {
 
@@ -18,6 +18,18 @@ constexpr FileName current_base{0};
 
 constexpr std::uint8_t chunks_at_once_max = 8;
 
+// No file has this name. Earlier releases answer that they lack it.
+constexpr FileName any_records{1};
+
+// E8. Asks every node for records that the asker's peers have not sent.
+struct RecordSearch {
+  std::vector<Hold> spans;
+  std::vector<GivenUp> given_up;  // Of the asker's config.
+};
+
+// E8. Of a group's folders on one node: zero for the replica's own, and N for the Nth set aside.
+enum class CopyNumber : std::uint32_t {};
+
 struct AskChunk {
   std::uint64_t serial = 0;  // Repeated in the answer.
   FileName file{};
@@ -28,7 +40,11 @@ struct AskChunk {
       false;                // It will fetch nothing above the base, so that need not stay put.
   Bytes ref;                // The FileRef, by which the peer can find the file in its tier.
   std::uint8_t chunks = 1;  // It would take so many in one answer.
-  bool knows_held_rollups = false;  // A backup must set it (U2).
+  bool knows_held_rollups = false;     // A backup must set it (U2).
+  std::uint32_t bytes_max = 0;         // Unless it is zero, it wants no more in one answer.
+  std::optional<RecordSearch> search;  // Only with `any_records`.
+  std::optional<CopyNumber> copy;      // Set if it asks one that has answered a search.
+  std::string tier;                    // E7. It can do without a file that has left for this tier.
 };
 
 // What a replica asks its peers while it is in doubt, and what they answer.
@@ -50,6 +66,9 @@ struct FileChunk {
   bool rising = false;             // There are none yet, as the base is being raised. Ask again.
   std::optional<PeerFacts> facts;  // Only with `unasked_serial`, and in place of all the rest.
   std::vector<Voucher> vouchers;   // Likewise. The directory sends them to one that is no keeper.
+  // As asked, or who answers a search. That answer has `any_records`, and a list of files as bytes.
+  std::optional<CopyNumber> copy;
+  bool is_in_tier = false;  // In place of the bytes. So is all beneath it.
 };
 
 struct SeedFile {

@@ -76,6 +76,7 @@ struct Poll {
   bool idle = false;       // It only shows that a side stream's writer is alive, and wants no row.
   std::uint64_t sent = 0;  // Batches, before this. A replica that lacks one answers with a Lacking.
   std::uint64_t serial = 0;
+  std::uint64_t acked = 0;  // S7
 };
 
 // Closes a stream whose batches are all acked.
@@ -162,6 +163,9 @@ struct Farewell {
   Incarnation to{};
   Pledges pledges;
   std::vector<Incarnation> covers;  // S5. Others that have shown nothing beyond those pledges.
+  // Its keeper is leaving a joint config, and may miss every term after the next. So it is void
+  // once the keeper has promised one.
+  bool lasts_one_term = false;
 };
 struct Vouch {
   Incarnation to{};
@@ -247,6 +251,14 @@ struct Nack {
   Term promised;
 };
 
+// S7. What the directory or a writer has seen the group do, in a committed term.
+struct Sighting {
+  Term term;
+  Instant frontier = beginning_of_time;
+  StreamId stream{};
+  std::uint64_t acked = 0;  // Batches of that stream.
+};
+
 struct Report {
   struct Entry {
     StreamId stream{};
@@ -278,6 +290,7 @@ struct Report {
   // I6. Enough other nodes have answered its canvass; and where the directory says the group is.
   bool canvassed = false;
   Nodes listed_on;
+  std::vector<Sighting> sightings;  // S7. Those that an unverified sender has been told of.
 };
 
 // I3. The sender refuses this incarnation, whose data is of another life.
@@ -342,6 +355,7 @@ struct Survival {
   Loss now{};
   Loss at_best{};     // If every node were well, and all copies as far apart as they can be.
   GroupId weakest{};  // One that would not go on after any larger loss.
+  bool is_history_at_stake = false;  // That one would go on, but lack some of its history.
 };
 
 // What a node says of itself, apart from any group.
@@ -364,6 +378,13 @@ struct UnusedNodes {
   Term branch;
   std::uint64_t version = 0;
   bool operator==(const UnusedNodes&) const = default;
+};
+
+// A node that has fallen silent, and gets its place back from the newcomer if it returns in time.
+struct VacantPlace {
+  NodeId away{};
+  NodeId filled_by{};
+  Duration left{};
 };
 
 struct AskStatus {
@@ -389,6 +410,8 @@ struct AskStatus {
   // E7. From the directory's writer, to a newcomer: the replica that it replaces may yet return.
   Duration history_can_wait{};
   Duration lag_over{};  // Unless it is zero, the answer has the `lag` of so long a span.
+  // From the directory's writer, for the replica to keep for the next writer.
+  std::optional<VacantPlace> vacancy;
 };
 
 // To the directory's writer, from a replica that has met an id which it was not told of (D1), or
@@ -411,6 +434,9 @@ struct CanvassAnswer {
   // writer adds the group's nodes, unless that has ever been forced.
   Term directory_term;
   Nodes listed_on;
+  // S7. From the directory's writer, of the group that has this life.
+  std::optional<Sighting> sighting;
+  Life sighted_life{};
 };
 
 struct ReplicaStatus {
@@ -492,6 +518,10 @@ struct ReplicaStatus {
   Nodes lagging;
   Nodes limping;
   std::optional<LagReport> lag;
+  std::vector<Duration> unheard_for;   // For each of `unheard`.
+  std::optional<VacantPlace> vacancy;  // As the directory last told it.
+  Duration clock_behind{};             // Every peer that is up has a clock at least so far ahead.
+  bool disks_are_old = false;  // S7. The trusted disks lack what the group was seen to have.
 };
 
 using GroupMessage =
