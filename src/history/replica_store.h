@@ -43,6 +43,7 @@ class ReplicaStore {
   std::uint64_t adoptions = 0;          // Of a peer's base.
   std::shared_ptr<RemoteFiles> remote;  // Null unless there is a tier.
   TieredFiles in_tier;                  // A peer that copies the base can do without these.
+  TieredFiles left_in_tier;  // So did this replica, and no round of the tier has surveyed it since.
   // O8. The files of these spans were evicted, and the tier has let them go. That is as of the last
   // adoption; and ever.
   Spans let_go;

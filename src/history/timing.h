@@ -59,6 +59,15 @@ constexpr Duration pin_rest = 10 * tick;
 // Each try of a dead source costs a second.
 constexpr Duration silent_source_rest = 3s;
 
+// Each search goes to every node of the cluster.
+constexpr Duration search_every = 2s;
+
+// --- chunk_size.cpp
+
+// A chunk keeps live batches waiting on its link for about this long at most, or for a round trip
+// if that is longer. A member is evicted only after three times as long.
+constexpr Duration chunk_delay_max = 1ms;
+
 // --- download.cpp
 
 // Counting asks rather than time means that a pause of our own is not blamed on the peer.

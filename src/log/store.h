@@ -166,7 +166,8 @@ class Store {
 
   // Merges in what the peer has of these spans, and leaves the base where it is. The peer is asked
   // to raise its own as far as that needs, but not past `peer_through`.
-  virtual void copy_spans(NodeId from, std::vector<Hold> spans, Instant peer_through) = 0;
+  virtual void copy_spans(NodeId from, std::vector<Hold> spans, Instant peer_through,
+                          bool files_may_follow = false) = 0;
 
   // E7. Replicas that have left the roster, and may still have files that this one has not fetched.
   virtual void set_leavers(Nodes leavers) = 0;

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "history/blocks/loose_notes.h"
 #include "history/repair/copier.h"
+#include "history/repair/record_offers.h"
 #include "history/repair/scrubber.h"
 #include "history/timing.h"
 #include "history/upkeep/log_cleaner.h"
@@ -246,8 +247,12 @@ class StoredHistory final : public History {
   }
   void set_leavers(Nodes leavers) override { copier_.backfill().set_leavers(std::move(leavers)); }
   void put_off_backfill(Uptime until) override { copier_.backfill().put_off_until(until); }
-  void copy_spans(NodeId from, Spans spans, Instant peer_through) override {
-    copier_.fill(from, std::move(spans), peer_through);
+  void copy_spans(NodeId from, Spans spans, Instant peer_through, bool files_may_follow) override {
+    copier_.fill(from, std::move(spans), peer_through, files_may_follow);
+  }
+  std::optional<Spans> take_search() override { return copier_.backfill().take_search(); }
+  void offer_records(Peer to, CopyNumber copy, Spans spans) override {
+    if (!failed_) offers_.offer(to, copy, std::move(spans));
   }
   bool copying() const override { return copier_.copying(); }
 
@@ -345,8 +350,7 @@ class StoredHistory final : public History {
     if (tidies && !behind && lane_ == Lane::log) tidy_at_ = now.steady + timing::tick / 2;
     const bool answered = queries_.resume();
     source_.on_turn();
-    // The tier's rounds would take a file that has yet to come for one that was evicted or lost.
-    const Uptime tier_due = copier_.backfill().active() ? never : tier_.on_turn(now, copying());
+    const Uptime tier_due = tier_.on_turn(now, copying(), copier_.backfill().active());
     const Uptime due =
         std::min({tier_due, copier_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});
     return behind || answered ? now.steady : due;
@@ -491,6 +495,7 @@ class StoredHistory final : public History {
   Retention retention_{*store_.base};
   Compactor compactor_;
   CopySource source_;
+  RecordOffers offers_{store_, send_};
   Copier copier_;
   tier::GroupTier tier_;
   Scrubber scrubber_;

@@ -91,6 +91,14 @@ class History : public Store {
   // E7. Until then it fetches none of the records that its base was taken without.
   virtual void put_off_backfill(Uptime until) = 0;
 
+  // E8. The spans of the files that no source has sent, each time that they should be sought among
+  // all the nodes. The list is empty if only files of other kinds are missing.
+  virtual std::optional<std::vector<Hold>> take_search() = 0;
+
+  // E8. Tells that replica which files have the records of these spans, as far as they are here. It
+  // makes any that are needed for that. This and serving those files need no turns.
+  virtual void offer_records(Peer to, CopyNumber copy, std::vector<Hold> spans) = 0;
+
   // As in a Machine. Call `on_turn` last in a turn: it starts the writes.
   virtual void on_message(Peer from, CopyMessage&& message, Now now) = 0;
   virtual Uptime on_turn(Now now) = 0;

@@ -123,8 +123,8 @@ std::optional<TierStatus> GroupTier::status() const {
 
 Uptime GroupTier::tend(Now now, bool copying) {
   // O6. It stays with a tier for as long as it may need it.
-  const bool may_leave =
-      !round_began_ && !copying && status_.has_all_files && surveyed_adoptions_ == store_.adoptions;
+  const bool may_leave = !round_began_ && !copying && !is_fetching_ && status_.has_all_files &&
+                         surveyed_adoptions_ == store_.adoptions;
   if (is_leaving() && (!worker_ || may_leave)) {
     if (worker_) {
       RARE_PATH("tier: a replica leaves its tier");
@@ -148,7 +148,7 @@ Uptime GroupTier::tend(Now now, bool copying) {
 
   for (Uptime* since : {&unobstructed_at_, &caught_up_at_, &cut_moved_at_})
     *since = std::min(*since, now.steady);
-  capture_if_due(now);
+  if (!is_fetching_) capture_if_due(now);
   // They keep log that the compactor takes to be freed, so its blocks would use up the last room.
   if (status_.failing && retention_.is_pressed()) captures_.clear();
   if (!round_began_ && now.steady >= next_round_) start_round(now);
@@ -219,7 +219,8 @@ void GroupTier::start_round(Now now) {
                   .suspects = suspects_,
                   .captures = captures_,
                   .vouchers = std::move(vouchers),
-                  .now = now.steady});
+                  .now = now.steady,
+                  .is_fetching = is_fetching_});
   round_began_ = now.steady;
   next_round_ = now.steady + seat_.host->timing.round_pause;
   store_.jobs.run(
@@ -227,8 +228,13 @@ void GroupTier::start_round(Now now) {
       [this, inputs, version = settings_version_.value_or(0)](RoundOutcome outcome) {
         round_began_.reset();
         outcome.status.settings_version = version;
-        take_findings(outcome, *inputs);
-        take_offer(outcome, *inputs);
+        if (inputs->is_fetching) {
+          status_.local_bytes.reset();
+          caught_up_at_ = inputs->now;
+        } else {
+          take_findings(outcome, *inputs);
+          take_offer(outcome, *inputs);
+        }
         take_status(std::move(outcome), *inputs);
       });
 }
@@ -259,6 +265,8 @@ void GroupTier::take_offer(const RoundOutcome& outcome, const RoundInputs& input
     stored_ = outcome.stored;
     std::ranges::sort(stored_, {}, &FileRef::name);
     if (outcome.status.local_bytes) evicted_.clear();
+    if (outcome.status.local_bytes && inputs.adoptions == store_.adoptions && !is_fetching_)
+      store_.left_in_tier = {};
   }
   for (const FileRef& file : outcome.evicted) evicted_[file.name] = file;
   // While the tier is in doubt, a newcomer copies all that there is to copy.

@@ -32,8 +32,9 @@ class GroupTier {
   void on_peers_run(NodeId peer, std::uint64_t run);
   void on_vouchers(std::span<const Voucher> from_the_directory);
 
-  // Call it before the base can rise in this turn.
-  Uptime on_turn(Now now, bool copying) {
+  // Call it before the base can rise in this turn. E7: it `is_fetching` its history.
+  Uptime on_turn(Now now, bool copying, bool is_fetching) {
+    is_fetching_ = is_fetching;
     return worker_ || !settings_.url.empty() ? tend(now, copying) : never;
   }
 
@@ -57,6 +58,7 @@ class GroupTier {
   const storage::Retention& retention_;
   const OnDamaged on_damaged_;
 
+  bool is_fetching_ = false;
   TierSettings settings_;
   std::optional<std::uint64_t> settings_version_;
   std::optional<Config> config_;

@@ -27,6 +27,9 @@ struct RoundInputs {
   std::vector<std::shared_ptr<const Capture>> captures;
   std::vector<Voucher> vouchers;
   Uptime now;
+  // E7. A file that has yet to come would pass for one that was evicted or lost. So the round only
+  // makes its claim, without which the other replicas would evict nothing.
+  bool is_fetching = false;
 };
 
 struct RoundOutcome {

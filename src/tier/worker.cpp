@@ -42,12 +42,19 @@ RoundOutcome Worker::run(const RoundInputs& inputs) {
   if (const Result<> read = read_manifest(round); !read) {
     files_->note_outage(read.error().message);
     round.out.failure = read.error();
-    evictor_.survey(round, uploader_);  // An operator may leave a tier that never worked.
+    // An operator may leave a tier that never worked.
+    if (!inputs.is_fetching) evictor_.survey(round, uploader_);
     return std::move(round.out);
   }
   files_->note_manifest(objects_->manifest().always_kept());
+  round.out.status.restorable_to = objects_->manifest().cut;
 
   if (done) done = prepare(round);
+  if (inputs.is_fetching) {
+    if (done && round.is_keeper) done = claim(round);
+    if (!done) round.out.failure = done.error();
+    return std::move(round.out);
+  }
   if (done && round.is_keeper) work_as_a_keeper(round);
   if (done && !round.is_keeper) done = work_as_a_seeker(round);
   if (!done) round.out.failure = done.error();

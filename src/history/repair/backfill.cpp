@@ -59,6 +59,15 @@ Result<std::optional<BackfillNote>> BackfillNote::load(const Folder& folder) {
   return fail(note.error());
 }
 
+void BackfillNote::leave_in_tier(const std::string& url, const std::vector<FileRef>& files) {
+  if (tiered.url != url) tiered = {url};
+  for (const FileRef& file : files) {
+    if (std::ranges::count(in_tier, file.name) != 0) continue;
+    in_tier.push_back(file.name);
+    tiered.files.push_back(file);
+  }
+}
+
 Result<> BackfillNote::save(const Folder& folder) const {
   return folder.save(backfill_note_name, *this);
 }
@@ -68,11 +77,14 @@ Backfill::Backfill(ReplicaStore& store, CopySource::Send send, std::optional<Bac
     : store_(store),
       send_(std::move(send)),
       on_missing_(std::move(on_missing)),
-      note_(std::move(note)) {}
+      note_(std::move(note)) {
+  if (note_) store_.left_in_tier = note_->tiered;
+}
 
 void Backfill::begin(BackfillNote note) {
   RARE_PATH("a base is taken before its files");
   note_ = std::move(note);
+  store_.left_in_tier = note_->tiered;
   through_ = end_of_time;
   forget_list();
 }
@@ -99,7 +111,13 @@ bool Backfill::awaits(const FileRef& file) const {
 }
 
 void Backfill::on_chunk(Peer from, const FileChunk& chunk, Now now) {
-  if (download_) download_->on_chunk(from, chunk, now);
+  if (!download_) return;
+  if (const std::optional<Duration> took = download_->on_chunk(from, chunk, now))
+    chunk_size().on_answer(chunk.bytes.size(), *took);
+}
+
+ChunkSize& Backfill::chunk_size() {
+  return chunk_sizes_.try_emplace(source_.node, store_.shape.chunk_bytes).first->second;
 }
 
 Uptime Backfill::on_turn(bool copying, Now now) {
@@ -111,7 +129,10 @@ Uptime Backfill::on_turn(bool copying, Now now) {
     if (!download_) {
       if (const Uptime due = start_download(now); !download_) return due;
     }
-    if (const std::optional<AskChunk> ask = download_->on_turn(now)) {
+    if (std::optional<AskChunk> ask = download_->on_turn(now)) {
+      ask->bytes_max = chunk_size().next();
+      ask->copy = source_.copy;
+      ask->tier = store_.in_tier.url;
       serial_ = download_->next_serial();
       send_(peer_of(download_->peer()), *ask);
     }
@@ -125,6 +146,7 @@ Uptime Backfill::on_turn(bool copying, Now now) {
 Uptime Backfill::start_download(Now now) {
   while (!lacking_.empty() && !store_.base->keeps(lacking_.front())) lacking_.pop_front();
   if (lacking_.empty() && !must_list_ && !missed_.empty()) {
+    search_for_missed(now);
     missed_.clear();
     must_list_ = true;
     return rest_until_ = now.steady + timing::repair_pause;
@@ -138,16 +160,12 @@ Uptime Backfill::start_download(Now now) {
   for (const FileRef& each : missed_) through_ = std::max(through_, needed_through(each));
   if (now.steady < put_off_until_ && !file.is_late()) return put_off_until_;
 
-  Nodes sources = peers_;
-  std::ranges::copy(leavers_, std::back_inserter(sources));
-  const auto is_out = [&](NodeId node) {
-    return contains(asked_, node) || now.steady < silent_until_[node];
-  };
-  sources.erase(std::remove_if(sources.begin(), sources.end(), is_out), sources.end());
-  if (!sources.empty()) {
-    download_.emplace(sources[downloads_++ % sources.size()], file.name, file.size, serial_++,
+  if (const std::vector<Source> sources = sources_to_ask(now); !sources.empty()) {
+    source_ = sources[downloads_++ % sources.size()];
+    download_.emplace(source_.node, file.name, file.size, serial_++,
                       pause_to_gain(file, store_.shape, timing::chunk_pause), serialize(file),
                       patience_);
+    download_->pause_per(store_.shape.chunk_bytes);
     return never;
   }
   if (std::exchange(asked_, {}).empty()) return rest_until_ = now.steady + timing::tick;
@@ -156,6 +174,27 @@ Uptime Backfill::start_download(Now now) {
   lacking_.pop_front();
   on_missing_(file);
   return now.steady;
+}
+
+std::vector<Backfill::Source> Backfill::sources_to_ask(Now now) {
+  std::vector<Source> sources(found_.begin(), found_.end());
+  for (const Nodes* nodes : {&peers_, &leavers_}) {
+    for (const NodeId node : *nodes) {
+      if (!found_.contains({node, CopyNumber{}})) sources.push_back({node});
+    }
+  }
+  std::erase_if(sources, [&](const Source& source) {
+    return asked_.contains(source) || now.steady < silent_until_[source.node];
+  });
+  return sources;
+}
+
+void Backfill::search_for_missed(Now now) {
+  if (now.steady < search_at_) return;
+  search_at_ = now.steady + timing::search_every;
+  sought_ = missed_;
+  std::erase_if(sought_, [](const FileRef& file) { return file.is_late() || file.is_rollup(); });
+  search_ = common(spans_of(sought_), store_.base->kept);
 }
 
 void Backfill::list_lacking() {
@@ -206,6 +245,8 @@ void Backfill::finish() {
         job_ = false;
         if (!removed) return store_.on_failed(removed.error());
         note_.reset();
+        found_.clear();
+        sought_.clear();
         forget_list();
       });
 }
@@ -215,10 +256,20 @@ void Backfill::finish_download(Now now) {
   const bool complete = done.state() == Download::State::complete;
   patience_ = complete ? done.patience() : timing::retry_download_after;
   if (done.state() == Download::State::silent) {
-    silent_until_[done.peer()] = now.steady + timing::silent_source_rest;
+    // If it is still there, it answers the next search.
+    if (found_.erase(source_) == 0)
+      silent_until_[done.peer()] = now.steady + timing::silent_source_rest;
     return;
   }
-  asked_.push_back(done.peer());
+  if (done.state() == Download::State::in_tier) {
+    RARE_PATH("a file that was left to follow has gone to the tier");
+    note_->leave_in_tier(store_.in_tier.url, {lacking_.front()});
+    store_.left_in_tier = note_->tiered;
+    complete_->insert(lacking_.front().name);
+    lacking_.pop_front();
+    return asked_.clear();
+  }
+  asked_.insert(source_);
   if (!complete) return;
   rest_until_ = done.due();
   save(done.take());

@@ -2,6 +2,7 @@
 // others from new to old. Until a file has come it is simply missing, so whatever needs it fails.
 #pragma once
 
+#include "history/repair/chunk_size.h"
 #include "history/repair/copy_source.h"
 #include "history/repair/download.h"
 
@@ -31,6 +32,9 @@ Result<> save_fetched(const Folder& folder, const FileRef& file, ByteSpan bytes,
 // has come.
 struct BackfillNote {
   std::vector<FileName> in_tier;  // These stay there, with all beneath them.
+  TieredFiles tiered;             // The same in full. Release 0.10.0 leaves it out.
+
+  void leave_in_tier(const std::string& url, const std::vector<FileRef>& files);
 
   // Both block. The first gives nothing if there is no note.
   static Result<std::optional<BackfillNote>> load(const Folder& folder);
@@ -51,6 +55,12 @@ class Backfill {
   void set_peers(Nodes peers) { peers_ = std::move(peers); }
   void set_leavers(Nodes leavers) { leavers_ = std::move(leavers); }
 
+  // E8. As `History::take_search`; the files of records that the last search was for; and a copy
+  // that has answered one.
+  std::optional<Spans> take_search() { return std::exchange(search_, std::nullopt); }
+  const std::vector<FileRef>& sought() const { return sought_; }
+  void add_source(NodeId node, CopyNumber copy) { found_.insert({node, copy}); }
+
   // Only the late log is fetched before then, since the log cannot be rewritten without it.
   void put_off_until(Uptime until) { put_off_until_ = until; }
 
@@ -65,6 +75,15 @@ class Backfill {
   Uptime on_turn(bool copying, Now now);
 
  private:
+  struct Source {
+    NodeId node{};
+    std::optional<CopyNumber> copy;  // If a search has found it.
+    auto operator<=>(const Source&) const = default;
+  };
+
+  std::vector<Source> sources_to_ask(Now now);
+  ChunkSize& chunk_size();
+  void search_for_missed(Now now);
   void list_lacking();
   void take_list(std::vector<FileRef> lacking);
   void finish();
@@ -79,6 +98,10 @@ class Backfill {
   std::optional<BackfillNote> note_;
   Nodes peers_;
   Nodes leavers_;
+  std::set<Source> found_;
+  std::optional<Spans> search_;
+  std::vector<FileRef> sought_;
+  Uptime search_at_ = long_ago;
 
   std::optional<std::uint64_t> listed_under_;  // The store's count of adoptions.
   std::shared_ptr<std::set<FileName>> complete_;
@@ -88,7 +111,9 @@ class Backfill {
   bool must_list_ = true;
 
   std::optional<Download> download_;
-  Nodes asked_;                                    // For the next file.
+  Source source_;           // Of that.
+  std::set<Source> asked_;  // For the next file.
+  std::map<NodeId, ChunkSize> chunk_sizes_;
   std::map<NodeId, Uptime> silent_until_;          // They are not asked meanwhile.
   std::size_t downloads_ = 0;                      // The sources take turns.
   std::uint64_t serial_ = std::uint64_t{1} << 62;  // Apart from those of the Copier.

@@ -2,7 +2,9 @@
 
 #include "base/check.h"
 #include "history/blocks/loose_notes.h"
+#include "history/repair/graft.h"
 #include "history/repair/merge.h"
+#include "history/repair/recut.h"
 #include "history/timing.h"
 #include "history/upkeep/sweep.h"
 
@@ -74,11 +76,12 @@ void Copier::catch_up(NodeId from, Instant whole_through, bool files_may_follow)
          .round = catch_up_round_});
 }
 
-void Copier::fill(NodeId from, Spans wanted, Instant peer_through) {
+void Copier::fill(NodeId from, Spans wanted, Instant peer_through, bool files_may_follow) {
   begin({.peer = from,
          .purpose = Purpose::fill,
          .peer_through = peer_through,
-         .wanted = std::move(wanted)});
+         .wanted = std::move(wanted),
+         .files_may_follow = files_may_follow});
 }
 
 // Nothing after the horizon is missing here, so for a span the peer's base need not keep up with
@@ -145,7 +148,34 @@ void Copier::on_peers_rollups(NodeId peer, Instant whole_from, Now now) {
   begin({peer, Purpose::repair});
 }
 
+void Copier::on_records_offered(NodeId from, const FileChunk& answer) {
+  auto files = deserialize<std::vector<FileRef>>(answer.bytes.span());
+  if (!files || !backfill_.active()) return;
+  backfill_.add_source(from, *answer.copy);
+  // A repair that has not got its base yet is probably asking a peer that has no more to give.
+  if (!files->empty() && repairs() && !copy_->offer && !job_) copy_.reset();
+  if (!files->empty())
+    begin({.peer = from, .purpose = Purpose::graft, .to_graft = std::move(*files)});
+}
+
+void Copier::graft_offer() {
+  job_ = true;
+  store_.jobs.run(
+      Lane::upkeep,
+      [own = Tree(store_.tree_folder, store_.base), missing = backfill_.sought(),
+       files = copy_->to_graft] { return graft(own, missing, files); },
+      [this](std::optional<Graft> made) {
+        job_ = false;
+        if (!made) return stop_copy();
+        copy_->plan = std::make_shared<const MergePlan>(MergePlan{.damaged = made->replaced});
+        copy_->adopting = true;
+        compactor_.adopt(std::move(made->base), false);
+      });
+}
+
 void Copier::on_chunk(Peer from, const FileChunk& chunk, Now now) {
+  if (chunk.file == any_records && chunk.copy && is_node(from))
+    return on_records_offered(node_of(from), chunk);
   if (download_) download_->on_chunk(from, chunk, now);
   backfill_.on_chunk(from, chunk, now);
 }
@@ -188,6 +218,7 @@ void Copier::download(NodeId peer, const FileRef& file, Duration pause) {
 void Copier::start_copy_step(Now now) {
   // The compactor's sweep would remove the new files, which no base lists yet.
   if (compactor_.busy() || copy_->adopting) return;
+  if (copy_->purpose == Purpose::graft) return graft_offer();
   if (!copy_->offer || (copy_->offer_outdated && copy_->lacking.empty() &&
                         now.steady - timing::offer_life > copy_->offered)) {
     download(copy_->peer, {.name = current_base, .size = base_size_max}, pause_in(copy_->round));
@@ -398,11 +429,11 @@ void Copier::plan_a_merge() {
 }
 
 // E7. Only where no file of this replica gives way to one that has yet to come: it has none, or it
-// is still fetching, and takes a peer's files for those that nobody has. Rejected records that are
-// in blocks must be read as those expire.
+// only gains spans, or it is still fetching and takes a peer's files for those that it lacks.
+// Rejected records that are in blocks must be read as those expire.
 bool Copier::may_leave_files(const MergePlan& plan) const {
   if (copy_->offer->late.through < copy_->offer->at()) return false;
-  if (!plan.rises) return repairs() && backfill_.active();
+  if (!plan.rises) return backfill_.active() || copy_->files_may_follow;
   return copy_->files_may_follow && store_.base->all_roots().empty() &&
          !copy_->offer->all_roots().empty();
 }
@@ -438,17 +469,11 @@ void Copier::merge_offer() {
                      store_.sources_of({}), {},          rejections_beneath_offer(),
                      compactor_.lapses()};
   inputs.shape.format = compactor_.format();
-  for (const Hold span : copy_->plan->from_log) {
-    Sources& log = inputs.log.emplace_back(store_.sources_of({}));
-    log.before = store_.checkpoint_before(span.from);
-    log.batches = store_.index.overlapping(log.before.at, span.to);
-  }
+  for (const Hold span : copy_->plan->from_log) inputs.log.push_back(log_of(store_, span));
   std::optional<BackfillNote> note;
   if (copy_->leaves_files) {
     note = backfill_.note().value_or(BackfillNote());
-    for (const FileRef& file : copy_->in_tier) {
-      if (std::ranges::count(note->in_tier, file.name) == 0) note->in_tier.push_back(file.name);
-    }
+    note->leave_in_tier(store_.in_tier.url, copy_->in_tier);
   }
   job_ = true;
   const Folder files = inputs.sources.tree.folder();

@@ -20,7 +20,8 @@ class Copier {
   // Raises the base to the peer's. The log is final up to `whole_through`.
   void catch_up(NodeId from, Instant whole_through, bool files_may_follow);
 
-  void fill(NodeId from, Spans wanted, Instant peer_through);  // As `Store::copy_spans`.
+  // As `Store::copy_spans`.
+  void fill(NodeId from, Spans wanted, Instant peer_through, bool files_may_follow);
   bool copying() const { return copy_.has_value(); }
 
   // The copy waits for the disk to have room, so the compactor should go on.
@@ -42,7 +43,7 @@ class Copier {
   Uptime on_turn(Now now);
 
  private:
-  enum class Purpose { catch_up, fill, repair };
+  enum class Purpose { catch_up, fill, repair, graft };
 
   struct Copy {
     NodeId peer{};
@@ -53,6 +54,7 @@ class Copier {
     bool files_may_follow = false;
     bool leaves_files = false;  // To the backfill: all that the merge itself does not read.
     std::shared_ptr<Base> offer;
+    std::vector<FileRef> to_graft;
     std::vector<FileRef> in_tier;  // Of the offer. They stay there.
     MergeGoal goal;
     std::shared_ptr<const MergePlan> plan;
@@ -87,6 +89,8 @@ class Copier {
   Spans own_spans() const;
   bool would_lose(const Base& next) const;
   bool may_find_a_better_peer(const MergePlan& plan);
+  void on_records_offered(NodeId from, const FileChunk& answer);
+  void graft_offer();
   void plan_a_merge();
   void find_lacking();
   std::vector<BatchRef> rejections_beneath_offer() const;

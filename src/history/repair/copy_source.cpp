@@ -23,7 +23,26 @@ Result<FileChunk> read_chunk(const Folder& folder, const AskChunk& ask, std::siz
 }
 
 std::size_t bytes_for(const AskChunk& ask, const HistoryShape& shape) {
-  return shape.chunk_bytes * std::clamp<std::size_t>(ask.chunks, 1, chunks_at_once_max);
+  const std::size_t most =
+      shape.chunk_bytes * std::clamp<std::size_t>(ask.chunks, 1, chunks_at_once_max);
+  return ask.bytes_max > 0 ? std::min<std::size_t>(ask.bytes_max, most) : most;
+}
+
+// O2. What a newcomer can do without.
+TieredFiles tiered_files(const ReplicaStore& store) {
+  TieredFiles tiered = store.in_tier;
+  const TieredFiles& left = store.left_in_tier;
+  if (left.url == tiered.url)
+    tiered.files.insert(tiered.files.end(), left.files.begin(), left.files.end());
+  return tiered;
+}
+
+// It may have left for the tier since the asker took its base.
+bool can_stay_in_tier(const AskChunk& ask, const ReplicaStore& store) {
+  if (ask.offset > 0 || ask.tier.empty() || ask.tier != store.in_tier.url) return false;
+  const Result<FileRef> file = deserialize<FileRef>(ask.ref);
+  if (!file || file->is_late()) return false;
+  return std::ranges::count(tiered_files(store).files, file->name, &FileRef::name) != 0;
 }
 
 }  // namespace
@@ -48,6 +67,9 @@ void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
     waiting_[from] = ask;
   } else if (ask.file == offer_name_) {
     send_base(from, ask);
+  } else if (can_stay_in_tier(ask, store_)) {
+    send_(from,
+          FileChunk{.serial = ask.serial, .file = ask.file, .copy = ask.copy, .is_in_tier = true});
   } else if (reads_ < reads_max) {
     serve(from, ask, ask.ref.empty() ? store_.tree_folder : store_.all_files(), Lane::upkeep,
           reads_);
@@ -71,14 +93,16 @@ void CopySource::serve(Peer to, const AskChunk& ask, const Folder& folder, Lane 
         // It will ask for the base next. Once is enough, since nobody may have the file.
         if (!chunk && lacked_.insert(ask.file).second) compactor_.raise_for_a_peer();
         if (lacked_.size() > lacked_max) lacked_.clear();
-        send_(to, std::move(chunk).value_or(FileChunk{ask.serial, ask.file, ask.offset}));
+        FileChunk answer = std::move(chunk).value_or(FileChunk{ask.serial, ask.file, ask.offset});
+        answer.copy = ask.copy;
+        send_(to, std::move(answer));
       });
 }
 
 void CopySource::on_turn() {
   if (waiting_.empty() || compactor_.busy()) return;
   Base offer = *store_.base;
-  offer.in_tier = store_.in_tier;
+  offer.in_tier = tiered_files(store_);
   offer_ = wrap(serialize(offer));
   offer_name_ = FileName{checksum(offer_)};
   for (const auto& [peer, ask] : std::exchange(waiting_, {})) send_base(peer, ask);

@@ -4,19 +4,19 @@
 
 namespace freezeframe::storage {
 
-void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
+std::optional<Duration> Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   if (state_ != State::running || from != peer_of(peer_) || chunk.serial != ask_.serial ||
       chunk.offset != ask_.offset || (ask_.file != current_base && chunk.file != ask_.file)) {
-    return;
+    return {};
   }
   if (chunk.rising) {
     if (waits_++ < timing::waits_for_a_base_max) unanswered_ = 0;
-    return;
+    return {};
   }
   if (chunk.bytes.empty() || chunk.file_size > size_max_ ||
       bytes_.size() + chunk.bytes.size() > chunk.file_size) {
-    state_ = State::missing;
-    return;
+    state_ = chunk.is_in_tier ? State::in_tier : State::missing;
+    return {};
   }
   bytes_.insert(bytes_.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
   if (bytes_.size() == chunk.file_size) state_ = State::complete;
@@ -24,10 +24,14 @@ void Download::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   ask_.file = chunk.file;
   ask_.offset = bytes_.size();
   unanswered_ = 0;
-  due_ = std::max(now.steady, due_ - patience_ + pause_);
+  const Duration pause = bytes_per_pause_ > 0 ? pause_ * std::ssize(chunk.bytes.span()) /
+                                                    static_cast<std::int64_t>(bytes_per_pause_)
+                                              : pause_;
+  due_ = std::max(now.steady, due_ - patience_ + pause);
   // On a slow link, each ask that is repeated too soon brings a copy that delays the next chunk.
   patience_ = std::clamp(2 * (now.steady - first_asked_at_), timing::retry_download_after,
                          timing::retry_download_after_max);
+  return now.steady - first_asked_at_;
 }
 
 std::optional<AskChunk> Download::on_turn(Now now) {

@@ -11,7 +11,7 @@ namespace freezeframe::storage {
 
 class Download {
  public:
-  enum class State { running, complete, missing, silent };
+  enum class State { running, complete, missing, silent, in_tier };
 
   // Serials start at `serial`, and must not have been used by an earlier download.
   // Asks are at least `pause` apart. `patience` is the last download's.
@@ -23,7 +23,11 @@ class Download {
         patience_(patience),
         ask_{.serial = serial, .file = file, .ref = std::move(ref)} {}
 
-  void on_chunk(Peer from, const FileChunk& chunk, Now now);
+  // From here on the pause is that after so many bytes, and is less after a smaller chunk.
+  void pause_per(std::size_t bytes) { bytes_per_pause_ = bytes; }
+
+  // If it was the chunk that is awaited, gives how long that took to come.
+  std::optional<Duration> on_chunk(Peer from, const FileChunk& chunk, Now now);
 
   // What to send to the peer now, if anything.
   std::optional<AskChunk> on_turn(Now now);
@@ -40,6 +44,7 @@ class Download {
   NodeId peer_;
   std::uint64_t size_max_;
   Duration pause_;
+  std::size_t bytes_per_pause_ = 0;
   Duration patience_;
   Uptime first_asked_at_ = long_ago;
   AskChunk ask_;

@@ -3,10 +3,10 @@
 #include <set>
 
 #include "base/check.h"
-#include "history/blocks/block_writer.h"
 #include "history/blocks/index.h"
 #include "history/late/late_index.h"
 #include "history/late/late_writer.h"
+#include "history/repair/recut.h"
 
 namespace freezeframe::storage {
 namespace {
@@ -23,10 +23,6 @@ Result<DigestSum> digest_at(Tree tree, Instant at) {
     return {};
   }));
   return digest;
-}
-
-Result<> differing_digests() {
-  return fail(ErrorCode::damaged, "a digest is not that of the records before it");
 }
 
 class Merger {
@@ -125,47 +121,19 @@ class Merger {
     files_.push_back(index);
   }
 
-  Result<> check_room() const {
-    if (TRY(tree_.folder().disk->free_bytes()) >= inputs_.shape.reserve_bytes / 2) return {};
-    return fail({ErrorCode::no_space, {}});
-  }
+  Result<> check_room() const { return check_room_to_write(tree_.folder(), inputs_.shape); }
 
   // Writes a block for each span, from the records of that one.
   Result<> cut_from(const FileRef& source, const Spans& spans) {
-    for (const Hold span : spans) {
-      TRY(check_room());
-      TreeFile file = TRY(TreeFile::open(tree_.folder(), source));
-      Block block(file);
-      Checkpoint checkpoint{span.from};
-      checkpoint.digest = TRY(block.digest(span.from));
-      checkpoint.latest = Latest(TRY(block.picture(span.from, {})));
-      Records records;
-      TRY(block.scan(span.from, span.to, {}, [&](const Records& some) -> Result<bool> {
-        records.append(some, 0, some.size());
-        return true;
-      }));
-      DigestSum at_end = digest_of(records, span.from, span.to);
-      if (TRY(block.digest(span.to)) != (at_end += *checkpoint.digest)) return differing_digests();
-      BlockWriter writer(inputs_.shape, checkpoint);
-      writer.add_all(span.to, records);
-      files_.push_back(TRY(writer.save(tree_.folder())));
-    }
+    for (const Hold span : spans)
+      files_.push_back(TRY(cut_from_block(tree_.folder(), inputs_.shape, source, span)));
     return {};
   }
 
   Result<> rewrite_log(Hold span, Sources& log) {
     RARE_PATH("log that a peer has let go is rewritten");
-    BatchReader reader;
-    Checkpoint checkpoint = TRY(checkpoint_at(log, reader, span.from));
-    while (checkpoint.at < span.to) {
-      TRY(check_room());
-      std::erase_if(log.batches, [&](const BatchRef& batch) {
-        return !batch.stamps.meets(checkpoint.at, span.to);
-      });
-      BlockWriter writer(inputs_.shape, checkpoint);
-      TRY(writer.add_saved(span.to, log.batches, reader));
-      files_.push_back(TRY(writer.save(tree_.folder())));
-    }
+    const std::vector<FileRef> blocks = TRY(cut_from_log(inputs_.shape, log, span));
+    files_.insert(files_.end(), blocks.begin(), blocks.end());
     return {};
   }
 

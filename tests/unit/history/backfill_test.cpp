@@ -107,6 +107,88 @@ TEST_F(Newcomer, GoesOnAfterARestartFromAReplicaThatHasLeft) {
   fetch_from({&first});
 }
 
+// E8. Its sources are gone, and its only peer has no files either.
+struct StrandedNewcomer : Newcomer {
+  StrandedNewcomer() {
+    take_base();
+    newcomer->learn(traffic.config.settings, {empty.node});
+    newcomer->put_off_backfill(long_ago);
+  }
+
+  // The giver vouches for no more than `through`.
+  void take_from(Rig& giver, Instant through) {
+    for (int turns = 0; turns < 300 && !unfetched().empty(); ++turns) {
+      newcomer.run_with({&empty, &giver}, 100ms);
+      if (const std::optional<Spans> sought = newcomer->take_search()) {
+        giver->offer_records(peer_of(newcomer.node), CopyNumber{1},
+                             common(*sought, {{beginning_of_time, through}}));
+      }
+    }
+    EXPECT_FALSE(newcomer.failure);
+  }
+
+  // It has all that the peers had, in other files.
+  void fill(Rig& giver, std::size_t log_bytes) {
+    giver.shape.log_bytes = log_bytes;
+    giver.shape.block_bytes = giver.shape.block_bytes_max = giver.shape.block_bytes * 3 / 2;
+    giver.restart();
+    giver.configure(traffic.config);
+    traffic.feed(giver);
+    giver.run(3s);
+  }
+  void fill_the_log_of(Rig& giver) { fill(giver, 1 << 30); }
+
+  static Result<DigestSum> digest(Rig& rig, Instant at) {
+    return std::get<DigestSum>(TRY(rig.ask(DigestQuery{at})).body);
+  }
+
+  void expect_records_only_through(Instant through) {
+    for (const Instant at : {Traffic::start + 50ms, through})
+      EXPECT_EQ(digest(newcomer, at), digest(first, at).value());
+    for (const Instant at : {through + 1ms, newcomer->base() - 1ms}) {
+      const Result<DigestSum> later = digest(newcomer, at);
+      ASSERT_FALSE(later);
+      EXPECT_EQ(later.error().code, ErrorCode::unavailable);
+    }
+  }
+
+  Rig empty{NodeId{3}};
+  Rig former{NodeId{4}};
+  const Instant middle = Traffic::start + 201ms;
+};
+
+TEST_F(StrandedNewcomer, TakesRecordsThatAreOnlyInALog) {
+  fill_the_log_of(former);
+  take_from(former, middle);
+  expect_records_only_through(middle);
+  newcomer.restart();
+  traffic.feed(newcomer);
+  expect_records_only_through(middle);
+}
+
+TEST_F(StrandedNewcomer, TakesNoRecordPastWhatABlocksOwnerVouchesFor) {
+  fill(former, former.shape.log_bytes);
+  ASSERT_GT(former->base(), middle);
+  take_from(former, middle);
+  expect_records_only_through(middle);
+}
+
+TEST_F(StrandedNewcomer, GetsTheRestFromTheNextNodeThatReturns) {
+  fill_the_log_of(former);
+  take_from(former, middle);
+  take_from(second, end_of_time);
+  ASSERT_TRUE(unfetched().empty());
+  traffic.check_all(newcomer);
+  EXPECT_EQ(traffic.expired, 0);
+}
+
+TEST_F(StrandedNewcomer, GetsTheRestFromAPeerThatHasAll) {
+  fill_the_log_of(former);
+  take_from(former, middle);
+  newcomer->learn(traffic.config.settings, {first.node});
+  fetch_from({&first});
+}
+
 struct NewcomerWithUnlikePeers : Newcomer {
   NewcomerWithUnlikePeers() : Newcomer(HistoryShape::tiny().block_bytes * 3 / 2) {}
 };
