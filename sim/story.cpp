@@ -77,6 +77,7 @@ Cluster::Plan read_plan(Line& line) {
   if (line.option("kind") == "archive") plan.settings.kind = DatasetKind::archive;
   plan.settings.majority_frontier = line.option("frontier") == "majority";
   plan.settings.retention = line.duration_option("retention");
+  plan.settings.trusts_disks = line.option("power-loss") == "trust";
   return plan;
 }
 

@@ -11,7 +11,19 @@ namespace {
 // A branch that is at work has at least two intact disks.
 constexpr std::size_t silent_max = 1;
 
+// A writer and its side stream for each slot.
+constexpr std::size_t sightings_max = 1024;
+
 }  // namespace
+
+void Canvass::on_sighting(const Sighting& sighting) {
+  if (state_.trusted() || !state_.vote.accepted || !state_.vote.accepted->settings.trusts_disks)
+    return sightings_.clear();
+  if (sightings_.size() == sightings_max) sightings_.erase(std::next(sightings_.begin()));
+  Sighting& kept = sightings_[sighting.stream];
+  const auto extent = [](const Sighting& of) { return std::tie(of.term, of.frontier, of.acked); };
+  if (extent(sighting) > extent(kept)) kept = sighting;
+}
 
 void Canvass::overhear(NodeId from, const Message& message, Now now) {
   const auto* body = std::get_if<GroupMessage>(&message.body);
@@ -34,6 +46,7 @@ void Canvass::on_answer(NodeId from, const ReplicaStatus& status) {
   CanvassAnswer answer = status.canvassed.value_or(CanvassAnswer{round_});
   if (answer.canvass != round_ || status.role == ReplicaStatus::Role::failed) return;
   on_directorys_word(from, answer);
+  if (answer.sighting && !differ(answer.sighted_life, life_)) on_sighting(*answer.sighting);
   this_round_[from] = std::move(answer);
   if (differ(status.life, life_)) return;
   Term& branch = branches_[from];
@@ -167,13 +180,18 @@ Term Canvass::least_term_of_peers(Now now) const {
 
 bool Canvass::is_complete() const { return unconfirmed().size() <= silent_max; }
 
-bool Canvass::is_open() const { return has_questions() && listed_on_.empty() && !is_complete(); }
+bool Canvass::is_open() const {
+  const bool listens = state_.vote.accepted && state_.vote.accepted->settings.trusts_disks &&
+                       state_.running < timing::sightings_awaited;  // S7
+  return has_questions() && (listens || (listed_on_.empty() && !is_complete()));
+}
 
 void Canvass::tell(Report& report) const {
   if (!has_questions()) return;
   report.canvassed = is_complete();
   report.canvassing = !report.canvassed && may_have_forgotten();
   report.listed_on = listed_on_;
+  for (const auto& [stream, sighting] : sightings_) report.sightings.push_back(sighting);
   if (!report.intact || latest_branch() > state_.accepted_term())
     report.branch_elsewhere = latest_branch();
 }

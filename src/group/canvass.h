@@ -22,6 +22,9 @@ class Canvass {
   // Its group is new, or its note (S5) shows that it has forgotten no change of the roster.
   void on_disk_is_current() { is_disk_current_ = true; }
 
+  // S7. It keeps them for its reports, while it is a trusted disk that nobody has verified.
+  void on_sighting(const Sighting& sighting);
+
   void overhear(NodeId from, const Message& message, Now now);
   Uptime on_turn(Now now);
 
@@ -59,6 +62,7 @@ class Canvass {
   std::map<NodeId, Term> branches_;
   std::map<NodeId, CanvassAnswer> of_the_directory_;  // Each replica's last.
   Nodes listed_on_;
+  std::map<StreamId, Sighting> sightings_;  // The directory's is of no stream.
 };
 
 }  // namespace freezeframe::protocol

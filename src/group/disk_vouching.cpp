@@ -16,9 +16,14 @@ bool covers(const Farewell& farewell, Incarnation incarnation) {
 
 }  // namespace
 
+bool DiskVouching::has_lapsed(const Farewell& farewell) const {
+  const Term latest = std::max(state_.vote.promised, state_.committed_term());
+  return farewell.lasts_one_term && latest > farewell.pledges.accepted;
+}
+
 bool DiskVouching::may_have_been_succeeded(NodeId node, const Farewell& farewell,
                                            Incarnation heir) {
-  return farewell.to != state_.incarnation ||
+  return farewell.to != state_.incarnation || has_lapsed(farewell) ||
          std::ranges::any_of(named_[node], [&](const auto& named) {
            return !covers(farewell, named.first) && named.first != heir &&
                   named.second > farewell.pledges.accepted;
@@ -40,7 +45,8 @@ void DiskVouching::on_hello(NodeId from, const Hello& hello) {
     state_.send(peer_of(from), Vouch{hello.incarnation, hello.crashed->pledges});
   }
   if (!is_heir_by_farewell(from, hello.incarnation) || hello.verified) return;
-  state_.send(peer_of(from), Vouch{hello.incarnation, kept_.at(from).farewell->pledges});
+  if (const Farewell& farewell = *kept_.at(from).farewell; !has_lapsed(farewell))
+    state_.send(peer_of(from), Vouch{hello.incarnation, farewell.pledges});
 }
 
 void DiskVouching::on_wedge(const Wedge& wedge) {

@@ -21,6 +21,7 @@ struct CrashNote {
   std::vector<Incarnation> covers;
   bool may_be_forced = false;  // I6. One of those was told to trust disks.
   Nodes replicas;              // Of its accepted config.
+  Nodes leaving;               // Those of the witnesses for which it `lasts_one_term`.
 };
 
 class DiskVouching {
@@ -43,6 +44,8 @@ class DiskVouching {
   bool take_note_of(NodeId node, const Pledges& pledges);
   bool is_heir_by_farewell(NodeId node, Incarnation incarnation);
   bool is_heir_by_note(NodeId node, const Farewell& note, Incarnation incarnation);
+
+  bool has_lapsed(const Farewell& farewell) const;
 
   // Whether a term since `farewell` may have verified another incarnation than it covers, or the
   // heir.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "group/unfetched.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -50,12 +51,18 @@ void Fetcher::on_fetched(NodeId from, const Fetched& fetched, Now now) {
 }
 
 void Fetcher::copy_base(NodeId source) {
-  // E7. A replica that counts already may have the only other copy of its log, which the base ends.
+  // E7. The base ends this replica's log. That may be the only other copy if it counts already, and
+  // the only one if the source has yet to fetch the files itself.
   const Config* config = goal();
-  const bool files_may_follow = config != nullptr && config->level >= FeatureLevel::release_0_9 &&
-                                config->settings.kind == DatasetKind::live &&
-                                (!state_.intact() || !has_a_vote(*config, state_.self));
+  const bool files_may_follow =
+      config != nullptr && lets_files_follow(*config) &&
+      (!state_.intact() || (!has_a_vote(*config, state_.self) && !is_fetching(source)));
   state_.store.copy_base(source, state_.committed ? &*state_.committed : nullptr, files_may_follow);
+}
+
+bool Fetcher::is_fetching(NodeId peer) const {
+  const Hello* hello = peers_.last_hello(peer);
+  return hello != nullptr && has_unfetched(*hello);
 }
 
 // Only while the group is getting on without this replica.

@@ -38,6 +38,7 @@ class Fetcher {
   Duration rest_after(const Fetched& fetched) const;
   void give_up_on(NodeId source, Now now);
   void copy_base(NodeId source);
+  bool is_fetching(NodeId peer) const;
 
   const ReplicaState& state_;
   const PeerTable& peers_;

@@ -80,4 +80,10 @@ bool give_up_the_unknown(Config& config, const Reports& reports, const Amend& tr
   return true;
 }
 
+Instant shared_through(const std::vector<GivenUp>& one, const std::vector<GivenUp>& other) {
+  const auto [in_one, in_other] = std::ranges::mismatch(one, other);
+  return std::min(in_one != one.end() ? in_one->after : end_of_time,
+                  in_other != other.end() ? in_other->after : end_of_time);
+}
+
 }  // namespace freezeframe::protocol

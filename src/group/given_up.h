@@ -19,4 +19,8 @@ struct Force {
 // marked, and there must then be no term.
 bool give_up_the_unknown(Config& config, const Reports& reports, const Amend& trust, Force force);
 
+// E8. Two branches of one life have the same records up to this instant, if each has listed all
+// that it has given up.
+Instant shared_through(const std::vector<GivenUp>& one, const std::vector<GivenUp>& other);
+
 }  // namespace freezeframe::protocol

@@ -18,9 +18,13 @@ void LimpWatch::note(const Nodes& left_out, Now now) {
   std::erase_if(left_out_, [](const auto& each) { return each.second.none(); });
 }
 
+void LimpWatch::excuse(NodeId node) {
+  if (const auto found = left_out_.find(node); found != left_out_.end())
+    found->second &= ~(~Samples() << recent);
+}
+
 void LimpWatch::describe(ReplicaStatus& status) const {
   for (const auto& [node, samples] : left_out_) {
-    const std::size_t recent = samples.size() / 6;
     if (!is_most((samples << (samples.size() - recent)).count(), recent)) continue;
     status.lagging.push_back(node);
     if (is_most(samples.count(), samples.size())) status.limping.push_back(node);

@@ -6,6 +6,7 @@
 #include "group/given_up.h"
 #include "group/labels_steps.h"
 #include "group/split_streams.h"
+#include "group/timing.h"
 
 namespace freezeframe::protocol {
 namespace {
@@ -72,13 +73,39 @@ bool is_listed_as(const Config& base, const Report& report) {
                              [&](NodeId node) { return contains(report.listed_on, node); });
 }
 
-// S6. Intact disks that go on without the third may have been given up while they were away.
-bool may_have_been_given_up(const Config& base, const Reports& reports, const Voters& voters) {
-  if (!base.settings.trusts_disks) return false;
+// S6. They are a quorum only by the operator's word.
+bool rests_on_trust(const Config& base, const Voters& voters) {
   const Config wary{.roster = base.roster, .next_roster = base.next_roster, .joint = base.joint};
-  return !is_quorum(wary, voters, false) && std::ranges::none_of(reports, [&](const auto& each) {
-    return each.second.canvassed || is_listed_as(base, each.second);
+  return base.settings.trusts_disks && !is_quorum(wary, voters, false);
+}
+
+// S7. Two disks that have forgotten nothing have every committed term, and every delivered batch.
+// A sighting from before their branch may be of what was given up.
+bool lack_what_was_seen(const Config& base, const Reports& reports) {
+  Config held = base;
+  trim(held, reports);
+  raise_bound(held);
+  const auto is_beyond = [&](const Sighting& seen) {
+    const Stream* stream = held.find(seen.stream);
+    return seen.term >= base.recovery.value_or(Recovery()).term &&
+           (seen.term > base.term || seen.frontier > held.bound ||
+            (stream != nullptr && seen.acked > stream->cut.count));
+  };
+  return std::ranges::any_of(reports, [&](const auto& each) {
+    return std::ranges::any_of(each.second.sightings, is_beyond);
   });
+}
+
+// S6, S7. They may have been given up while they were away, or one may be old after all.
+bool bear_out_the_trust(const Config& base, const Reports& reports) {
+  const auto has_canvassed = [&](const auto& each) {
+    return each.second.canvassed || is_listed_as(base, each.second);
+  };
+  const auto has_listened = [](const auto& each) {
+    return !each.second.verified && each.second.uptime >= timing::sightings_awaited;
+  };
+  return std::ranges::any_of(reports, has_canvassed) &&
+         std::ranges::any_of(reports, has_listened) && !lack_what_was_seen(base, reports);
 }
 
 // R2. A replica that has left is empty, but not as a lost disk is: it knows that the group moved
@@ -164,9 +191,9 @@ bool are_enough(const Config& base, const Reports& reports, const Voters& voters
   if (!is_quorum(base, voters, trust_disks)) return false;
   // A replica that missed its Create would be the one bad disk that the new group can bear.
   const auto blank = [](const auto& each) { return !each.second.accepted; };
-  return trust_disks ||
-         (!is_superseded(base, reports) && !may_have_been_given_up(base, reports, voters) &&
-          (base.term != Term{} || std::ranges::none_of(reports, blank)));
+  return trust_disks || (!is_superseded(base, reports) &&
+                         (!rests_on_trust(base, voters) || bear_out_the_trust(base, reports)) &&
+                         (base.term != Term{} || std::ranges::none_of(reports, blank)));
 }
 
 // Once a majority has accepted that an archive is finished, no replica can have more of it.
@@ -248,6 +275,13 @@ Duration agreed_silence(const Reports& reports, NodeId proposer, StreamId stream
     silence = std::min(silence, node == proposer ? reported : 2 * reported);
   }
   return silence;
+}
+
+bool show_an_old_disk(const Reports& reports) {
+  const Config* base = base_of(reports);
+  const auto is_intact = [](const auto& each) { return each.second.intact; };
+  return base != nullptr && std::ranges::count_if(reports, is_intact) > 1 &&
+         lack_what_was_seen(*base, reports);
 }
 
 const Config* base_of(const Reports& reports) {

@@ -14,6 +14,9 @@ using Reports = std::map<NodeId, Report>;
 // its config may have cuts that nobody holds any more.
 const Config* base_of(const Reports& reports);
 
+// S7. Whether two or more intact disks lack something that the group was seen to have.
+bool show_an_old_disk(const Reports& reports);
+
 // The config for the term of `wedge`, or nothing while the reports are not enough. If that is
 // because they cannot settle a split (W4), the split streams are put in `undecided`.
 std::optional<Config> next_config(const Wedge& wedge, const Reports& reports,

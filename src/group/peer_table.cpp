@@ -4,6 +4,7 @@
 
 #include "group/heartbeat.h"
 #include "group/row_tag.h"
+#include "group/unfetched.h"
 
 namespace freezeframe::protocol {
 
@@ -111,9 +112,16 @@ Uptime PeerTable::on_turn(Duration answers_wanted_in, Now now) {
     std::ranges::copy_if(replicas(), std::back_inserter(unheard_),
                          [&](NodeId node) { return node != state_.self && !is_up(node, now); });
     greet_all(urgent || state_.has_left);
-    limps_.note(left_out(now), now);
+    watch_for_limps(now);
   }
   return std::min(next().overdue, wanted ? never : now.steady + answers_wanted_in);
+}
+
+void PeerTable::watch_for_limps(Now now) {
+  limps_.note(left_out(now), now);
+  for (const auto& [node, peer] : entries_) {
+    if (has_unfetched(peer.hello)) limps_.excuse(node);
+  }
 }
 
 // Only a member judges. One that is down, full or still starting has another ailment.
@@ -160,7 +168,7 @@ void PeerTable::greet(NodeId node, bool answer_wanted) const {
   for (const Name& witness : crash_note_.witnesses) {
     if (witness.node == node && !state_.trusted())
       hello.crashed = {crash_note_.writer.incarnation, witness.incarnation, crash_note_.pledges,
-                       crash_note_.covers};
+                       crash_note_.covers, contains(crash_note_.leaving, node)};
   }
   distance_.tell(node, hello);
   silence_.tell(hello);
@@ -269,21 +277,33 @@ void PeerTable::on_disconnect(NodeId node) {
 }
 
 // The last Hello may be from a peer that has just died, or that hears nothing.
-std::optional<Name> PeerTable::keeper_of_farewell(Now now) const {
+std::optional<Name> PeerTable::keeper_of_farewell(const Names& witnesses, Now now) const {
   std::optional<Name> keeper;
   std::tuple best(false, false, false, long_ago);
   const Epoch* epoch = state_.rows.latest_epoch();
   for (const auto& [node, peer] : entries_) {
     const std::tuple rank(!peer.cut_off, !contains(peer.hello.unheard, state_.self),
                           epoch != nullptr && contains(epoch->view.members, node), peer.heard_at);
+    const bool may_keep_it =
+        may_propose(*state_.latest(), node) || std::ranges::count(witnesses, node, &Name::node) > 0;
     if (!peer.hello.verified || rank <= best || peer.hello_at <= now.steady - timing::presence ||
-        !may_propose(*state_.latest(), node)) {
+        !may_keep_it) {
       continue;
     }
     keeper = {node, peer.hello.incarnation};
     best = rank;
   }
   return keeper;
+}
+
+// With no majority nothing is stable anyway, so then it costs nothing to wait.
+bool PeerTable::any_has_history(Now now) const {
+  return is_alone(now) || std::ranges::any_of(entries_, [&](const auto& entry) {
+           const auto& [node, peer] = entry;
+           return contains(state_.latest()->roster, node) && peer.hello.intact &&
+                  !has_unfetched(peer.hello) &&
+                  now.steady < peer.hello_at + timing::history_awaited;
+         });
 }
 
 bool PeerTable::may_copy_from(NodeId node) const {
@@ -312,15 +332,23 @@ Uptime PeerTable::last_heard_a_peer() const {
   return last;
 }
 
+std::optional<Instant> PeerTable::Entry::clock(Now now) const {
+  if (!clock_ahead_of_uptime || now.steady >= heard_at + timing::presence) return std::nullopt;
+  return Instant{now.steady.time_since_epoch() + *clock_ahead_of_uptime};
+}
+
 Instant PeerTable::latest_clock(Now now) const {
   Instant latest = beginning_of_time;
-  for (const auto& [node, peer] : entries_) {
-    if (peer.clock_ahead_of_uptime && now.steady < peer.heard_at + timing::presence) {
-      latest =
-          std::max(latest, Instant{now.steady.time_since_epoch() + *peer.clock_ahead_of_uptime});
-    }
-  }
+  for (const auto& [node, peer] : entries_)
+    latest = std::max(latest, peer.clock(now).value_or(latest));
   return latest;
+}
+
+Duration PeerTable::lead_over(Instant clock, Now now) const {
+  Instant earliest = latest_clock(now);
+  for (const auto& [node, peer] : entries_)
+    earliest = std::min(earliest, peer.clock(now).value_or(earliest));
+  return earliest > clock && clock > beginning_of_time ? earliest - clock : 0ns;
 }
 
 bool PeerTable::confirm_settings(std::uint64_t version, Now now) const {

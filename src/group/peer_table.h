@@ -67,8 +67,11 @@ class PeerTable {
   // Whether a peer that may not propose has promised a term past this one, while none is verified.
   bool is_left_to_others(Term term, Now now) const;
 
-  // S4. A peer that is in every roster, so that no term can verify this node again without it.
-  std::optional<Name> keeper_of_farewell(Now now) const;
+  // S4. A peer that is in every roster or is one of these, so that no term can verify this node
+  // again without it.
+  std::optional<Name> keeper_of_farewell(const Names& witnesses, Now now) const;
+
+  bool any_has_history(Now now) const;  // As in a Standing.
 
   // S5. Its witnesses are shown it in each Hello, until this replica is trusted.
   void show(CrashNote note) { crash_note_ = std::move(note); }
@@ -87,6 +90,9 @@ class PeerTable {
 
   // What the furthest ahead of the peers' clocks says now.
   Instant latest_clock(Now now) const;
+
+  // How far all their clocks are past this one, or zero.
+  Duration lead_over(Instant clock, Now now) const;
 
   // E2. Whether a quorum knows of no settings later than these.
   bool confirm_settings(std::uint64_t version, Now now) const;
@@ -113,10 +119,13 @@ class PeerTable {
     Uptime heard_at = long_ago;
     bool cut_off = false;  // A connection with it has been lost since its last Hello.
     std::optional<Duration> clock_ahead_of_uptime;
+
+    std::optional<Instant> clock(Now now) const;  // Empty unless it is up.
   };
 
   bool may_be_a_stray(NodeId from, Entry& peer, Incarnation incarnation, Now now) const;
   Nodes left_out(Now now) const;
+  void watch_for_limps(Now now);
   Incarnation name_for(NodeId node, const Entry& peer) const;
 
   const ReplicaState& state_;

@@ -43,6 +43,7 @@ void Proposer::on_promised(Now now) {
 
 void Proposer::on_committed(Now now) {
   peers_.hear_of({});
+  finds_disks_old_ = false;
   barred_until_ = long_ago;
   if (state_.committed_term() >= state_.vote.promised) {
     if (std::exchange(promises_since_commit_, 0) > 0) {
@@ -86,6 +87,7 @@ std::optional<Config> Proposer::on_report(NodeId from, Report report, Now now) {
       });
   std::optional<Config> config =
       next_config(*proposal_, reports_, requests_, known, trust, &undecided_);
+  finds_disks_old_ = !config && (finds_disks_old_ || show_an_old_disk(reports_));
   // One whose disk hangs, or that is deaf, goes on greeting.
   std::erase_if(known.present, [this](const Voter& voter) { return unanswered_[voter.node] > 2; });
   if (!config || awaits_a_better_member(*config, reports_, peers_, known.present)) return {};

@@ -43,6 +43,8 @@ class Proposer {
 
   bool has_quorum(Now now) const;
 
+  bool finds_disks_old() const { return finds_disks_old_; }  // S7
+
   // Whether its proposals have waited on that stream's split. After a restart no row shows one.
   bool waits_on_split(StreamId stream) const { return undecided_.contains(stream); }
 
@@ -82,6 +84,7 @@ class Proposer {
   Nodes upgraded_;                              // Of those that it names.
   bool forcing_ = false;                        // Its counter has leapt, so it may trust disks.
   Reports reports_;
+  bool finds_disks_old_ = false;
   std::map<NodeId, unsigned> unanswered_;  // Its proposals since each last reported.
   std::uint64_t counter_seen_ = 0;
   unsigned promises_since_commit_ = 0;

@@ -38,4 +38,10 @@ bool may_propose(const Config& config, NodeId node) {
          (config.next_roster.empty() || contains(config.next_roster, node));
 }
 
+bool may_vouch(const Config& accepted, Term promised, NodeId peer) {
+  if (may_propose(accepted, peer)) return true;
+  const bool can_tell = promised == accepted.term && accepted.level >= FeatureLevel::release_0_11;
+  return contains(accepted.roster, peer) && (!accepted.joint || can_tell);
+}
+
 }  // namespace freezeframe::protocol

@@ -23,4 +23,10 @@ bool has_a_vote(const Config& config, NodeId node);
 // promise, and help a lower term to commit behind the report's back.
 bool may_propose(const Config& config, NodeId node);
 
+// S4, S5. Whether that peer can vouch for the disk of a replica which has accepted this config, and
+// promised that term. No term may verify the replica's next incarnation behind the peer's back. The
+// peer that is leaving stays in every quorum until the replica has accepted the joint config. After
+// that, only the term which drops the peer is sure to need it, and only if the replica had no part.
+bool may_vouch(const Config& accepted, Term promised, NodeId peer);
+
 }  // namespace freezeframe::protocol

@@ -30,8 +30,10 @@ bool Replica::admits(Peer from, const Message& message, Now now) {
   // The tier's vouchers come from the directory's writer, which need not be a peer of this group.
   const bool only_vouches = chunk != nullptr && !chunk->facts && !chunk->vouchers.empty() &&
                             state_.group != directory_group;
+  // E8. One that has answered a search gives only what the two branches share, whichever is its
+  // own.
   const bool brings_data = std::get_if<Fetched>(std::get_if<GroupMessage>(&message.body)) ||
-                           (chunk != nullptr && !only_vouches);
+                           (chunk != nullptr && !only_vouches && !chunk->copy);
   return !brings_data || peers_.may_copy_from(node_of(from));
 }
 
@@ -69,12 +71,14 @@ std::optional<CrashNote> Replica::crash_note() const {
   if (!synced) return std::nullopt;
   CrashNote note{
       state_.group, state_.vote.origin.life, {state_.self, state_.incarnation}, std::move(*synced)};
-  for (const Name& name : state_.vote.accepted->names) {
-    if (name.node != state_.self && may_propose(*state_.vote.accepted, name.node))
-      note.witnesses.push_back(name);
+  const Config& accepted = *state_.vote.accepted;
+  for (const Name& name : accepted.names) {
+    if (name.node == state_.self || !may_vouch(accepted, state_.vote.promised, name.node)) continue;
+    note.witnesses.push_back(name);
+    if (accepted.joint && !may_propose(accepted, name.node)) note.leaving.push_back(name.node);
   }
   note.covers = peers_.shown().covers;
-  note.replicas = state_.vote.accepted->replicas();
+  note.replicas = accepted.replicas();
   return note;
 }
 
@@ -105,12 +109,16 @@ const CrashNote* Replica::note_before_force() {
 void Replica::take_leave(Now now, const std::function<void(const CrashNote&)>& before_sending) {
   std::optional<CrashNote> note = crash_note();
   stop({ErrorCode::unavailable, "its node is stopping"});
-  const std::optional<Name> keeper = note ? peers_.keeper_of_farewell(now) : std::nullopt;
+  const std::optional<Name> keeper =
+      note ? peers_.keeper_of_farewell(note->witnesses, now) : std::nullopt;
   if (!keeper) return;
   std::erase_if(note->witnesses, [&](const Name& each) { return each.node != keeper->node; });
   before_sending(*note);
   state_.send(peer_of(keeper->node),
-              Farewell{state_.incarnation, keeper->incarnation, note->pledges});
+              Farewell{.from = state_.incarnation,
+                       .to = keeper->incarnation,
+                       .pledges = note->pledges,
+                       .lasts_one_term = contains(note->leaving, keeper->node)});
 }
 
 void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
@@ -124,56 +132,57 @@ void Replica::on_message(Peer from, GroupMessage&& message, Now now) {
 }
 
 void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
-  std::visit(Overloaded{
-                 [&](Append& append) { on_append(from, append, now); },
-                 [&](Open& open) {
-                   publisher_.on_open(from, open, now);
-                   drop_unlisted(open.claims);
-                   open.listens_since =
-                       start_of_listening(open, std::max(now.wall, peers_.latest_clock(now)));
-                   resumption_.on_open(from, open,
-                                       state_.committed ? &*state_.committed : state_.latest(),
-                                       now.steady);
-                   proposer_.on_request(std::move(open), now);
-                 },
-                 [&](Poll& poll) {
-                   publisher_.follow(from, poll.stream, poll.side, now);
-                   resumption_.on_poll(from, poll, now.steady);
-                   // A writer whose batches wait here may have no room to send more.
-                   if (poll.side || poll.idle || intake_.keeps_next_of(poll.stream))
-                     silence_.on_batch(poll.stream, Silence::Sign::alive);
-                   publisher_.on_poll(from, poll, now);
-                   if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
-                 },
-                 [&](Finish& finish) {
-                   publisher_.follow(from, now);
-                   publisher_.tell_config(from, now);
-                   proposer_.on_request(finish, now);
-                   if (finish.withdrawn != Nonce{}) resumption_.forget(from);
-                 },
-                 [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
-                 [&](Create& create) {
-                   if (state_.latest() == nullptr) canvass_.on_disk_is_current();
-                   clock_.on_create(create);
-                   terms_.on_create(create.config);
-                 },
-                 [&](Amend& amend) {
-                   if (amend.settings && has_sane_durations(*amend.settings)) {
-                     urged_ = amend.settings;
-                     urged_until_ = now.steady + timing::request_lifetime;
-                   }
-                   proposer_.on_request(amend, now);
-                 },
-                 [&](AskStatus& ask) {
-                   clock_.on_client_clock(from, ask.clock.value_or(end_of_time));
-                   if (ask.clock && is_node(from)) clock_.on_time_of_siblings(*ask.clock, now);
-                   if (ask.listed && is_node(from))
-                     state_.listing.tell(*ask.listed, node_of(from), state_.running);
-                   if (is_node(from)) greet_successors(ask.moved_to);
-                 },
-                 [](auto& /*other*/) {},
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](Append& append) { on_append(from, append, now); },
+          [&](Open& open) {
+            publisher_.on_open(from, open, now);
+            drop_unlisted(open.claims);
+            open.listens_since =
+                start_of_listening(open, std::max(now.wall, peers_.latest_clock(now)));
+            resumption_.on_open(from, open, state_.committed ? &*state_.committed : state_.latest(),
+                                now.steady);
+            proposer_.on_request(std::move(open), now);
+          },
+          [&](Poll& poll) {
+            publisher_.follow(from, poll.stream, poll.side, now);
+            resumption_.on_poll(from, poll, now.steady);
+            canvass_.on_sighting({.term = poll.term, .stream = poll.stream, .acked = poll.acked});
+            // A writer whose batches wait here may have no room to send more.
+            if (poll.side || poll.idle || intake_.keeps_next_of(poll.stream))
+              silence_.on_batch(poll.stream, Silence::Sign::alive);
+            publisher_.on_poll(from, poll, now);
+            if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
+          },
+          [&](Finish& finish) {
+            publisher_.follow(from, now);
+            publisher_.tell_config(from, now);
+            proposer_.on_request(finish, now);
+            if (finish.withdrawn != Nonce{}) resumption_.forget(from);
+          },
+          [&](Fetch& fetch) { fetcher_.on_fetch(from, fetch); },
+          [&](Create& create) {
+            if (state_.latest() == nullptr) canvass_.on_disk_is_current();
+            clock_.on_create(create);
+            terms_.on_create(create.config);
+          },
+          [&](Amend& amend) {
+            if (amend.settings && has_sane_durations(*amend.settings)) {
+              urged_ = amend.settings;
+              urged_until_ = now.steady + timing::request_lifetime;
+            }
+            proposer_.on_request(amend, now);
+          },
+          [&](AskStatus& ask) {
+            clock_.on_client_clock(from, ask.clock.value_or(end_of_time));
+            if (ask.clock && is_node(from)) clock_.on_time_of_siblings(*ask.clock, now);
+            if (ask.listed && is_node(from))
+              state_.listing.tell(*ask.listed, node_of(from), state_.running);
+            if (is_node(from)) greet_successors(ask.moved_to);
+          },
+          [](auto& /*other*/) {},
+      },
+      message);
 }
 
 // I7. Each answers with its config, if that is later (T6).
@@ -516,6 +525,8 @@ ReplicaStatus Replica::status(Now now) const {
   delivery_.describe(status);
   status.clock = clock_.steadied(now).wall;
   status.clock_jump = now.wall - status.clock;
+  status.clock_behind = peers_.lead_over(status.clock, now);
+  status.disks_are_old = proposer_.finds_disks_old();
   status.clocks_in_doubt = clock_.in_doubt();
   status.time_kept = clock_.outrun(now);
   status.awaits_time = clock_.shown(now).wall == beginning_of_time;
@@ -562,8 +573,9 @@ ReplicaStatus::Role Replica::role() const {
 void Replica::describe_wait(ReplicaStatus& status, Now now) const {
   for (const NodeId node : state_.latest()->replicas()) {
     const Uptime heard_at = std::max(peers_.heard_at(node), state_.started_at);
-    if (node != state_.self && now.steady >= heard_at + timing::unheard_after)
-      status.unheard.push_back(node);
+    if (node == state_.self || now.steady < heard_at + timing::unheard_after) continue;
+    status.unheard.push_back(node);
+    status.unheard_for.push_back(now.steady - heard_at);
   }
   if (proposer_.has_quorum(now)) return;
   const Voters present = peers_.present(now);

@@ -111,6 +111,8 @@ class Replica final : public Standing {
     silence_.on_question(stream, age);
   }
   bool has_heard_writers(Now now) const override;
+  bool is_alone(Now now) const override { return peers_.is_alone(now); }
+  bool has_a_peer_with_history(Now now) const override { return peers_.any_has_history(now); }
   Result<> check_has_expired(const std::vector<Hold>& missing, Uptime now) const override {
     return protocol::check_has_expired(state_, peers_, missing, {.steady = now});
   }

@@ -149,7 +149,8 @@ bool SpanExchange::fetch_a_span(Now now) {
   for (const auto& [node, leaver] : leavers_) consider(node, leaver.hello);
   if (offers.empty()) return false;
   auto& [source, spans, through] = offers[copies_++ % offers.size()];
-  state_.store.copy_spans(source, std::move(spans), through);
+  // E7. A newcomer's vote waits until it lists the spans, and must not wait for their files.
+  state_.store.copy_spans(source, std::move(spans), through, is_new && lets_files_follow(config));
   return true;
 }
 

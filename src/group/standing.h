@@ -41,6 +41,12 @@ class Standing {
   // Whether it has worked for long enough, since any outage, to have heard each writer's request.
   virtual bool has_heard_writers(Now now) const = 0;
 
+  // Whether too few of its peers are up, as far as it can hear, to make a majority.
+  virtual bool is_alone(Now now) const = 0;
+
+  // E7. Whether a peer that has all the history is up, or may only have stalled.
+  virtual bool has_a_peer_with_history(Now now) const = 0;
+
   // E6. Fails unless a read that lacks just these spans here may be called expired.
   virtual Result<> check_has_expired(const std::vector<Hold>& missing, Uptime now) const = 0;
 

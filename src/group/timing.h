@@ -18,6 +18,9 @@ constexpr Duration presence = 3 * heartbeat + heartbeat / 2;  // Two may be lost
 // In a status, a link counts as cut after this long.
 constexpr Duration unheard_after = 3 * presence;
 
+// A look-up of history that only one peer has waits so long for that peer, and then does without.
+constexpr Duration history_awaited = 10s;
+
 // A gateway's batches are this far apart while nobody reads. While pictures flow, each announces a
 // rest, by which the next may be later.
 constexpr Duration usual_period = 4ms;
@@ -149,6 +152,10 @@ constexpr Duration turn_slack = 300us;
 
 // A writer that has not been heard for this long is sent no more rows.
 constexpr Duration writer_lifetime = 10s;
+
+// S7. Trusted disks listen for so long before they go on alone. A writer has dialled again, and
+// polled, several times by then.
+constexpr Duration sightings_awaited = 2 * heartbeat;
 
 // I4. The least by which a forced term's counter rises, for when the clock is no help.
 constexpr std::uint64_t forced_term_leap = 1'000'000;

@@ -6,6 +6,11 @@
 
 namespace freezeframe {
 
+// Whether a replica of this config may take a base without its files.
+inline bool lets_files_follow(const Config& config) {
+  return config.level >= FeatureLevel::release_0_9 && config.settings.kind == DatasetKind::live;
+}
+
 // Of a Hello or a ReplicaStatus.
 template <class Word>
 storage::Spans unfetched_by(const Word& word) {

@@ -113,7 +113,11 @@ Duration StreamWriter::request_period() const {
 }
 
 Poll StreamWriter::poll() const {
-  return {stream_, config_ ? config_->term : Term{}, open_.side, idles()};
+  return {.stream = stream_,
+          .term = config_ ? config_->term : Term{},
+          .side = open_.side,
+          .idle = idles(),
+          .acked = acked_};
 }
 
 GroupMessage StreamWriter::request() const {

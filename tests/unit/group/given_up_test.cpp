@@ -69,6 +69,16 @@ TEST_F(AForcedTerm, WaitsForAReplicaThatWouldNotKeepTheMark) {
   EXPECT_FALSE(force(false));
 }
 
+TEST(TwoBranches, ShareTheRecordsBeforeTheFirstSpanThatOnlyOneHasGivenUp) {
+  const GivenUp first{at(10s), at(9s), at(20s)};
+  const GivenUp ours{at(50s), at(49s), at(60s)};
+  const GivenUp theirs{at(40s), at(39s), at(70s)};
+  EXPECT_EQ(shared_through({first}, {first}), end_of_time);
+  EXPECT_EQ(shared_through({}, {first, ours}), at(10s));
+  EXPECT_EQ(shared_through({first}, {first, ours}), at(50s));
+  EXPECT_EQ(shared_through({first, theirs}, {first, ours}), at(40s));
+}
+
 TEST_F(AForcedTerm, OfAnArchiveNeedsItToBeKnownAsFinished) {
   config_.settings.kind = DatasetKind::archive;
   EXPECT_FALSE(force(false));

@@ -65,6 +65,8 @@ class CauseWatchTest : public testing::Test, Standing, Network, Workers, Store::
     return {};
   }
   bool has_heard_writers(Now /*now*/) const override { return true; }
+  bool is_alone(Now /*now*/) const override { return false; }
+  bool has_a_peer_with_history(Now /*now*/) const override { return true; }
   void on_writer_asked(StreamId /*stream*/, Duration /*age*/) override {}
   void move_to(const Epoch& /*wanted*/) override {}
   bool follows_askers() const override { return true; }
