@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/diagnosis.h"
 #include "admin/holdup.h"
 #include "admin/losses_foreseen.h"
 #include "admin/lost_sensors.h"
@@ -91,6 +92,17 @@ std::string foresee_loss(const Group& group, const GroupStatus& status) {
                      format_instant(known));
 }
 
+// E8. It is not given up, but the replicas that are left cannot give it.
+void warn_of_absent_history(const Group& group, const GroupStatus& status) {
+  const std::optional<ShortSpan> absent = short_span_of(group, status);
+  if (!absent || absent->copies > 0) return;
+  fmt::print(stderr,
+             "The replicas that are left have yet to fetch the history of {} up to {}. Reads of it "
+             "exit 5 until a node that has it returns, and the group then takes it back. So keep "
+             "the missing nodes' disks.\n",
+             describe_group(group.id), format_instant(absent->span.to));
+}
+
 Result<> get_consent(const Options& options, const Waits& waits) {
   for (const Holdup& holdup : waits.all) fmt::print(stderr, "{}.\n", printable(holdup.why));
   fmt::print(stderr, "\n");
@@ -99,6 +111,7 @@ Result<> get_consent(const Options& options, const Waits& waits) {
     TRY(check_missing_are_unheard(waits.survey, group));
     TRY(check_can_mark_loss(waits.survey, group));
     fmt::print(stderr, "{}.\n", foresee_loss(group, waits.survey.status.at(id)));
+    warn_of_absent_history(group, waits.survey.status.at(id));
   }
   fmt::print(stderr, "\n{}{}\n", risk, waits.stand_ins.empty() ? "" : risk_of_one);
   if (!options.trust_disks) return fail(ErrorCode::unsafe, "give --trust-disks to take that risk");

@@ -1,8 +1,9 @@
 #include "admin/can_stop.h"
 
 #include "admin/holdup.h"
-#include "directory/survival.h"
-#include "group/unfetched.h"
+#include "directory/ability.h"
+#include "directory/topology.h"
+#include "text/time_text.h"
 
 namespace freezeframe {
 namespace {
@@ -18,6 +19,23 @@ GroupStatus without_nodes(GroupStatus status, const Nodes& nodes) {
   return status;
 }
 
+std::string describe(const directory::Shortfall& shortfall, const std::string& group) {
+  switch (shortfall.cause) {
+    case directory::Shortfall::Cause::unfetched:
+      return fmt::format("the other replicas of {} have yet to fetch its history", group);
+    case directory::Shortfall::Cause::tier:
+      return fmt::format(
+          "the other replicas of {} cannot read its history from the tier; `status` says why",
+          group);
+    case directory::Shortfall::Cause::deleted:
+      break;
+  }
+  return fmt::format(
+      "the other replicas of {} have deleted its history from {} to {}; they fetch it once it has "
+      "a hold",
+      group, format_instant(shortfall.span.from), format_instant(shortfall.span.to));
+}
+
 std::optional<std::string> obstacle_in(const Group& group, const GroupStatus& all,
                                        const Nodes& nodes) {
   const GroupStatus status = without_nodes(all, nodes);
@@ -26,19 +44,25 @@ std::optional<std::string> obstacle_in(const Group& group, const GroupStatus& al
   if (best == nullptr) return name + " has no replica at work";
   Nodes working;
   Nodes unwell;
+  Nodes slow;
   for (const NodeId node : best->config->replicas()) {
     if (contains(nodes, node)) continue;
-    (directory::is_working(status, node) ? working : unwell).push_back(node);
+    const directory::Ability ability = directory::ability_of(status, node);
+    (ability.works() ? working : ability.votes ? slow : unwell).push_back(node);
   }
   // Any one replica answers for a finished archive.
   if (best->config->finished() ? working.empty() : !best->config->is_majority(working)) {
+    if (!slow.empty()) {
+      return fmt::format("the frontier of {} would stop, since the clock of {} is behind", name,
+                         describe_nodes(slow));
+    }
     if (unwell.empty()) return name + " would have too few replicas left";
     return fmt::format("{} would stop, since {} {} down, behind, full or cut off", name,
                        describe_nodes(unwell), unwell.size() == 1 ? "is" : "are");
   }
-  if (std::ranges::all_of(working, [&](NodeId node) { return has_unfetched(status.at(node)); }))
-    return fmt::format("the other replicas of {} have yet to fetch its history", name);
-  return std::nullopt;
+  const auto shortfall = directory::shortfall_without(
+      directory::abilities_of(all, directory::span_of(best->config->roster)), nodes);
+  return shortfall ? std::optional(describe(*shortfall, name)) : std::nullopt;
 }
 
 }  // namespace

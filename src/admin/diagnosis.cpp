@@ -36,31 +36,6 @@ bool waits_on_time(const Dataset& dataset, const GroupDiagnosis& group) {
          group.lag.value_or(24h) < dataset.lateness_of(group.id);
 }
 
-std::optional<ShortSpan> short_span_of(const Group& group, const GroupStatus& status) {
-  ShortSpan found{{end_of_time, beginning_of_time}};
-  for (const NodeId node : group.roster) {
-    const auto replica = status.find(node);
-    if (replica == status.end() || !replica->second.intact) continue;
-    const storage::Spans spans = unfetched_by(replica->second);
-    if (spans.empty()) {
-      ++found.copies;
-      continue;
-    }
-    found.fetching.push_back(node);
-    found.span = {std::min(found.span.from, spans.front().from),
-                  std::max(found.span.to, spans.back().to)};
-  }
-  return found.fetching.empty() ? std::nullopt : std::optional(found);
-}
-
-std::string describe_short_span(GroupId group, const ShortSpan& of) {
-  const std::string since =
-      of.span.from > beginning_of_time ? "from " + format_instant(of.span.from) + " " : "";
-  return fmt::format("the history of {} {}up to {} has {} of 3 copies, until {} {} fetched it",
-                     describe_group(group), since, format_instant(of.span.to), of.copies,
-                     describe_nodes(of.fetching), of.fetching.size() > 1 ? "have" : "has");
-}
-
 GroupDiagnosis diagnose_group(const Survey& survey, const Group& group) {
   const GroupStatus& status = survey.status.at(group.id);
   GroupDiagnosis diagnosis{.id = group.id,
@@ -592,6 +567,33 @@ void diagnose_dataset(const Survey& survey, const Dataset& dataset, Diagnosis& d
 }
 
 }  // namespace
+
+std::optional<ShortSpan> short_span_of(const Group& group, const GroupStatus& status) {
+  ShortSpan found{{end_of_time, beginning_of_time}};
+  for (const NodeId node : group.roster) {
+    const auto replica = status.find(node);
+    if (replica == status.end() || !replica->second.intact) continue;
+    const storage::Spans spans = unfetched_by(replica->second);
+    if (spans.empty()) {
+      ++found.copies;
+      continue;
+    }
+    found.fetching.push_back(node);
+    found.span = {std::min(found.span.from, spans.front().from),
+                  std::max(found.span.to, spans.back().to)};
+  }
+  return found.fetching.empty() ? std::nullopt : std::optional(found);
+}
+
+std::string describe_short_span(GroupId group, const ShortSpan& of) {
+  const std::string since =
+      of.span.from > beginning_of_time ? "from " + format_instant(of.span.from) + " " : "";
+  return fmt::format(
+      "the history of {} {}up to {} has {} of 3 copies, until {} {} fetched it{}",
+      describe_group(group), since, format_instant(of.span.to), of.copies,
+      describe_nodes(of.fetching), of.fetching.size() > 1 ? "have" : "has",
+      of.copies > 0 ? "" : ". Start the nodes that had it, and delete nothing from their disks");
+}
 
 std::string describe(const Behind& behind) {
   const std::string start = fmt::format("It is {} behind", describe_duration(behind.by));

@@ -15,6 +15,9 @@ struct ShortSpan {
   std::size_t copies = 0;  // On the replicas that answer.
 };
 
+std::optional<ShortSpan> short_span_of(const Group& group, const GroupStatus& status);
+std::string describe_short_span(GroupId group, const ShortSpan& of);
+
 struct GroupDiagnosis {
   GroupId id{};
   std::optional<Epoch> epoch;  // Empty if no replica has caught up.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/diagnosis.h"
 #include "base/fail.h"
 #include "directory/draining.h"
 #include "directory/placement.h"
@@ -28,6 +29,32 @@ void suppose(const Group::Replacement& move, Group& group, GroupStatus& status) 
   std::ranges::replace(group.roster, move.leaving, move.joining);
   status[move.joining] = ReplicaStatus(*best_informed(status));
   status[move.joining].tier.reset();
+}
+
+bool is_on_any(const Group& group, const std::set<NodeId>& nodes) {
+  return std::ranges::any_of(replicas_of(group), [&](NodeId node) { return nodes.contains(node); });
+}
+
+// E7. A replica that was taken for dead leaves before its newcomer has the history. So a node that
+// is in no roster may still have a copy that is needed. `moved` are the groups that were just
+// there.
+Result<std::size_t> count_groups_fetching_from(Admin& admin, const Survey& survey,
+                                               const std::set<NodeId>& nodes,
+                                               const std::set<GroupId>& moved) {
+  std::size_t count = 0;
+  for (const auto& [id, group] : survey.catalog->groups) {
+    const std::optional<ShortSpan> span = short_span_of(group, survey.status.at(id));
+    if (!span) continue;
+    const GroupStatus former = admin.ask_replicas({{id, Nodes(nodes.begin(), nodes.end())}},
+                                                  AskStatus{}, timing::answer_wait)[id];
+    const auto has_a_copy = [](const auto& each) { return each.second.intact; };
+    if (!moved.contains(id) && std::ranges::none_of(former, has_a_copy)) continue;
+    const auto is_full = [&](NodeId node) { return survey.status.at(id).at(node).full; };
+    if (span->copies == 0 || std::ranges::any_of(span->fetching, is_full))
+      return fail(ErrorCode::unavailable, "{}", describe_short_span(id, *span));
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace
@@ -63,10 +90,8 @@ Result<> check_can_drain(const Survey& survey, const std::set<NodeId>& nodes) {
 }
 
 std::size_t count_groups_on(const Catalog& catalog, const std::set<NodeId>& nodes) {
-  return std::ranges::count_if(catalog.groups, [&](const auto& each) {
-    return std::ranges::any_of(replicas_of(each.second),
-                               [&](NodeId node) { return nodes.contains(node); });
-  });
+  return std::ranges::count_if(catalog.groups,
+                               [&](const auto& each) { return is_on_any(each.second, nodes); });
 }
 
 Result<> begin_drain(Admin& admin, const std::set<NodeId>& nodes, bool for_now) {
@@ -83,12 +108,27 @@ Result<> undo_drain(Admin& admin, const std::set<NodeId>& nodes, bool for_now) {
 Result<> await_drain(Admin& admin, const std::set<NodeId>& nodes, const Progress& progress) {
   int obstacles = 0;
   std::size_t told = 0;
+  std::set<GroupId> moved;
+  const CatalogPtr before = admin.cached();
+  for (const auto& [id, group] : before->groups) {
+    if (is_on_any(group, nodes)) moved.insert(id);
+  }
+  bool awaits_history = false;
   for (int looks = 1;; ++looks) {
-    const std::size_t left = count_groups_on(*TRY(admin.catalog()), nodes);
-    if (left == 0) return {};
-    std::this_thread::sleep_for(timing::look_at_a_drain_every);
-    if (looks % looks_per_survey != 0) continue;
-    const Result<> possible = check_can_drain(TRY(take_survey(admin)));
+    std::size_t left = count_groups_on(*TRY(admin.catalog()), nodes);
+    if (left > 0 || awaits_history) {
+      std::this_thread::sleep_for(timing::look_at_a_drain_every);
+      if (looks % looks_per_survey != 0) continue;
+    }
+    const Survey survey = TRY(take_survey(admin));
+    Result<> possible = check_can_drain(survey);
+    awaits_history = left == 0;
+    if (awaits_history) {
+      const Result<std::size_t> fetching = count_groups_fetching_from(admin, survey, nodes, moved);
+      if (fetching && *fetching == 0) return {};
+      left = fetching.value_or(told);
+      possible = fetching ? Result<>() : fail(fetching.error());
+    }
     obstacles = possible ? 0 : obstacles + 1;
     if (obstacles == obstacles_max) {
       return fail(ErrorCode::unavailable, "the drain waits, and goes on by itself once it can: {}",

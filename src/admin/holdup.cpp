@@ -49,9 +49,16 @@ std::string why_out(const Nodes& nodes, const GroupStatus& status) {
   return why;
 }
 
+// S7
+bool has_an_old_disk(const GroupStatus& status) {
+  return std::ranges::any_of(status, [](const auto& each) { return each.second.disks_are_old; });
+}
+
 // Why the replicas that answer are not enough, if they are a majority.
 std::string why_untrusted(const Group& group, const GroupStatus& status) {
   if (replicas_where(group, status, is_out).size() >= majority) return {};
+  if (has_an_old_disk(status))
+    return ". The other disks lack records that the group is known to have saved, so one is old";
   const Nodes restarted = replicas_where(group, status, [](const ReplicaStatus* replica) {
     return !is_out(replica) && is_unverified(replica);
   });
@@ -84,7 +91,8 @@ bool is_taken_on_trust(const ReplicaStatus* replica) {
 
 // S6. They need not wait for the third replica.
 bool has_trusted_majority(const Group& group, const GroupStatus& status) {
-  return replicas_where(group, status, is_taken_on_trust).size() >= majority;
+  return replicas_where(group, status, is_taken_on_trust).size() >= majority &&
+         !has_an_old_disk(status);
 }
 
 // I6. A replica whose disk does not count: an empty one, or else one that may be old.

@@ -93,17 +93,18 @@ Survival survival_in(const Survey& survey) {
     // It was listed with no rack, under a name that the catalogue does not have.
     if (survey.nodes.contains(node) && rack == survey.nodes.at(node).host) rack.clear();
   }
-  return directory::survival_of(catalog, [&](const Group& group, NodeId node) {
-    return directory::is_working(survey.status.at(group.id), node);
+  return directory::survival_of(catalog, [&](const Group& group) {
+    return directory::abilities_of(survey.status.at(group.id), group.roster);
   });
 }
 
 std::string describe_survival(const Survival& survival) {
-  std::string text =
-      survival.now == Loss::nothing
-          ? fmt::format("One more failure could stop {}", describe_group(survival.weakest))
-          : fmt::format("The cluster survives the loss of any one {}",
-                        directory::name_of(survival.now));
+  std::string text = survival.now == Loss::nothing
+                         ? fmt::format("One more failure could {} {}",
+                                       survival.is_history_at_stake ? "lose history of" : "stop",
+                                       describe_group(survival.weakest))
+                         : fmt::format("The cluster survives the loss of any one {}",
+                                       directory::name_of(survival.now));
   if (survival.now < survival.at_best)
     text += fmt::format(", though the layout allows for losing a {}",
                         directory::name_of(survival.at_best));

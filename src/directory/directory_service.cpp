@@ -49,8 +49,10 @@ class DirectoryService::Impl {
     detour_.on_node_message(from, group, message, now.steady);
   }
 
+  // After a cut, a connection that breaks may only be an old one.
   void on_disconnect(Peer peer, Now now) {
-    if (writer_ && peer == peer_of(*writer_)) vacant_at_ = std::min(vacant_at_, now.steady);
+    if (hears_writer(now) && peer == peer_of(*writer_))
+      vacant_at_ = std::min(vacant_at_, now.steady);
   }
 
   Uptime on_turn(Now now) {
@@ -82,6 +84,13 @@ class DirectoryService::Impl {
     const Stream* stream = config != nullptr ? config->find(log_.stream()) : nullptr;
     if (!editor_ || stream == nullptr || stream->closed) return {};
     return editor_->nodes_unless_forced(group);
+  }
+
+  void add_sighting(GroupId group, CanvassAnswer& answer) const {
+    const Catalog& catalog = replay_.latest().catalog;
+    if (!editor_ || catalog.find(group) == nullptr) return;
+    answer.sighting = editor_->sighting_of(group);
+    answer.sighted_life = catalog.life_of(group);
   }
 
   std::vector<std::string> troubles(Now now) const {
@@ -128,6 +137,16 @@ class DirectoryService::Impl {
       // Every disk may be as slow, and then somebody must get there in the end.
       patience_ = std::min(2 * patience_, directory::timing::stuck_after_max);
     }
+    // To a replica that is cut off, any writer is silent. Its request for the slot would depose a
+    // sound one as soon as the link was back, so it first listens for a writer again.
+    if (replica_.is_alone(now) && !(editor_ && editor_->has_slot())) {
+      step_down();
+      vacant_at_ = never;
+      was_alone_ = was_alone_ || writer_heard_at_ != long_ago || followed_at_ != long_ago;
+      return now.steady + directory::timing::repeat_every;
+    }
+    if (std::exchange(was_alone_, false))
+      vacant_at_ = now.steady + directory::timing::writer_lost_after;
     if (!editor_) {
       if (!replica_.verified() || replica_.row() == nullptr) return never;
       if (const Uptime turn = turn_to_write(*config, now); now.steady < turn) return turn;
@@ -298,6 +317,7 @@ class DirectoryService::Impl {
   std::optional<NodeId> writer_;  // The other replica that last claimed to be.
   Uptime vacant_at_ = never;      // When that claim runs out.
   Uptime writer_heard_at_ = long_ago;
+  bool was_alone_ = false;  // Since there has been a writer.
 
   std::optional<directory::Editor> editor_;
   Uptime heartbeat_at_ = long_ago;
@@ -336,6 +356,10 @@ std::vector<std::string> DirectoryService::troubles(Now now) const { return impl
 
 Nodes DirectoryService::nodes_unless_forced(GroupId group) const {
   return impl_->nodes_unless_forced(group);
+}
+
+void DirectoryService::add_sighting(GroupId group, CanvassAnswer& answer) const {
+  impl_->add_sighting(group, answer);
 }
 
 Uptime DirectoryService::on_turn(Now now) { return impl_->on_turn(now); }

@@ -56,6 +56,9 @@ class DirectoryService {
   // this replica is the writer in its current term.
   Nodes nodes_unless_forced(GroupId group) const;
 
+  // S7. Adds what this replica has seen of the group as the writer.
+  void add_sighting(GroupId group, CanvassAnswer& answer) const;
+
   // What the writer keeps failing to do, for `status`.
   std::vector<std::string> troubles(Now now) const;
 

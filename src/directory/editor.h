@@ -36,6 +36,10 @@ class Editor {
 
   Nodes nodes_unless_forced(GroupId group) const;  // As in a DirectoryService.
 
+  std::optional<Sighting> sighting_of(GroupId group) const {
+    return reconciler_.sighting_of(group);
+  }
+
   std::vector<std::string> troubles(Now now) const { return reconciler_.troubles(now); }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "base/version.h"
+#include "directory/ability.h"
 #include "directory/placement.h"
 #include "directory/replacements.h"
 #include "directory/spreading.h"
@@ -151,14 +152,10 @@ bool is_cut_off(const ReplicaStatus& replica) {
 
 Result<> check_stayers_reach_the_tier(const GroupStatus& status, NodeId leaving,
                                       const Nodes& stayers) {
-  const auto lacks_history = [&](NodeId node) {
-    const std::optional<TierStatus>& tier = status.at(node).tier;
-    return tier && !tier->has_all_files && (tier->failing || tier->settings_version == 0);
-  };
-  if (!status.contains(leaving) || !is_verified(status.at(leaving)) || lacks_history(leaving))
-    return {};
+  const directory::Ability leaver = directory::ability_of(status, leaving);
+  if (!leaver.answers || leaver.lacks_tier) return {};
   for (const NodeId node : stayers) {
-    if (!status.contains(node) || !lacks_history(node)) continue;
+    if (!directory::ability_of(status, node).lacks_tier) continue;
     return fail(ErrorCode::unsafe,
                 "node {} can read history that node {} cannot, since that has not reached the "
                 "tier. Give every node the tier's mount or credential; `status` says what is wrong",

@@ -95,6 +95,16 @@ bool must_fix_labels(const Dataset& dataset, GroupId group) {
   });
 }
 
+// However slow it is, reads of the history need it until a newcomer has fetched that.
+bool is_the_last_source(const Group& group, const GroupStatus& status, NodeId node) {
+  const Abilities replicas = abilities_of(status, group.roster);
+  const auto is_fetching = [node](const auto& each) {
+    return each.first == node || (each.second.answers && !each.second.has_fetched);
+  };
+  return ability_of(status, node).has_fetched && !is_cut_off(status.at(node)) &&
+         std::ranges::all_of(replicas, is_fetching);
+}
+
 Edit in_state(Group group, Group::State state) {
   group.state = state;
   return PutGroup{std::move(group)};
@@ -141,11 +151,17 @@ void Reconciler::on_status(NodeId from, GroupId group, const ReplicaStatus& stat
     lost_moves_.on_shown(from, group, *kept.config, *moves);
   if (is_verified(kept) && kept.frontier > watch.passed.first && kept.frontier < end_of_time)
     watch.passed = {kept.frontier, now.steady};
+  if (is_verified(kept) &&
+      std::tie(kept.config->term, kept.frontier) > std::tie(watch.seen.term, watch.seen.frontier))
+    watch.seen = {kept.config->term, kept.frontier};
   // One that joins with a full disk would never catch up, and its group would stay at two.
   const bool joins_in_vain = kept.full && (watch.joining == from || has_unfetched(kept));
   if (joins_in_vain) failed_to_join_.insert(from);
-  if (kept.role != ReplicaStatus::Role::failed && !joins_in_vain && !is_cut_off(kept))
+  if (kept.role != ReplicaStatus::Role::failed && !joins_in_vain && !is_cut_off(kept)) {
     watch.dead_for[from] = {};
+    if (watch.seen_alive.insert(from).second)
+      watch.recalled = kept.vacancy ? kept.vacancy : watch.recalled;
+  }
   watch.news = true;
   awake_.insert(group);
   due_ = long_ago;
@@ -388,6 +404,7 @@ std::optional<Group> Reconciler::review_roster(const Catalog& catalog, const Gro
     return changed;
   }
   if (group.state == Group::State::forming) return std::nullopt;
+  catch_up_with_earlier_writers(group, watch, now);
   if (std::optional<Group> back = review_vacancy(catalog, group, watch, now)) return back;
   return watch.replacing.note(replace_the_dead(catalog, group, watch, now), now);
 }
@@ -515,6 +532,26 @@ Edits Reconciler::review_dataset(const Catalog& catalog, const Dataset& dataset)
   return edits;
 }
 
+// A vacancy is judged by all the replicas' word, so it waits for each to answer or to fall silent.
+void Reconciler::catch_up_with_earlier_writers(const Group& group, Watch& watch, Now now) {
+  bool has_heard_all = true;
+  for (const NodeId node : group.roster) {
+    if (watch.seen_alive.contains(node)) continue;
+    watch.dead_for[node] = std::max(watch.dead_for[node], unheard_by_peers(watch.status, node));
+    has_heard_all = has_heard_all && watch.dead_for[node] > timing::trails_after;
+  }
+  if (!has_heard_all) return;
+  const std::optional<VacantPlace> place = std::exchange(watch.recalled, std::nullopt);
+  if (!place || watch.vacancy) return;
+  RARE_PATH("directory: a vacancy outlives its writer");
+  watch.vacancy.emplace(*place, now);
+}
+
+std::optional<Sighting> Reconciler::sighting_of(GroupId group) const {
+  const auto watch = watches_.find(group);
+  return watch != watches_.end() ? std::optional(watch->second.seen) : std::nullopt;
+}
+
 bool Reconciler::has_lost_its_vote(const Catalog& catalog, const Group& group, const Watch& watch,
                                    NodeId node) {
   const auto found = watch.dead_for.find(node);
@@ -587,8 +624,9 @@ Result<std::optional<Group>> Reconciler::replace_the_dead(const Catalog& catalog
   planner_->note_begun(catalog, with);
   // The dead node may be back before this one is moved on.
   nodes_.unsettle(with.replacement->joining, now);
+  const Duration left = *catalog.replace_after - watch.dead_for[*dead];
   if (!watch.status.contains(*dead))
-    watch.vacancy.emplace(*with.replacement, *catalog.replace_after - watch.dead_for[*dead], now);
+    watch.vacancy.emplace(VacantPlace{*dead, with.replacement->joining, left}, now);
   return with;
 }
 
@@ -688,8 +726,11 @@ void Reconciler::send_placements(const Catalog& catalog, const Config& own, Now 
   if (const std::optional<Nodes> gone = nodes_.gone(catalog, now))
     unused = {drained, *gone, own.recovery ? own.recovery->term : Term{}, catalog.drained_version};
   const std::vector<CrowdedGroups> crowded = count_crowded(catalog, nodes_.running(now));
-  const Survival survival = survival_of(catalog, [&](const Group& group, NodeId node) {
-    return nodes_.find(node, now) != nullptr && is_working(watches_[group.id].status, node);
+  const Survival survival = survival_of(catalog, [&](const Group& group) {
+    Abilities replicas = abilities_of(watches_[group.id].status, group.roster);
+    std::erase_if(replicas,
+                  [&](const auto& each) { return nodes_.find(each.first, now) == nullptr; });
+    return replicas;
   });
   for (const auto& [node, rack] : catalog.racks) {
     network_.send(peer_of(node), {directory_group, AskStatus{.placed = std::move(placed[node]),
@@ -739,8 +780,10 @@ GroupMessage Reconciler::next_request(const Catalog& catalog, const Group& group
   const Config* config = config_of(watch.status);
   GroupMessage request = request_for(catalog, group, config);
   if (auto* amend = std::get_if<Amend>(&request); amend != nullptr && amend->replace) {
-    amend->replace->at_once = group.replacement->cause == Group::Replacement::Cause::death ||
-                              has_lost_its_vote(catalog, group, watch, amend->replace->leaving);
+    const NodeId leaving = amend->replace->leaving;
+    amend->replace->at_once = (group.replacement->cause == Group::Replacement::Cause::death ||
+                               has_lost_its_vote(catalog, group, watch, leaving)) &&
+                              !is_the_last_source(group, watch.status, leaving);
   }
   if (dataset == nullptr) return request;
   // E2. After a restart, full disks may keep every replica from being verified.
@@ -822,7 +865,10 @@ void Reconciler::ask(const Catalog& catalog, const Group& group, Watch& watch, N
       telling.clock = time_beside(*dataset, group.id, now);
     telling.wants_moves =
         dataset != nullptr && !dataset->archive && !lost_moves_.has_heard(group.id);
-    if (watch.vacancy) telling.history_can_wait = watch.vacancy->history_can_wait(node, now);
+    if (watch.vacancy) {
+      telling.history_can_wait = watch.vacancy->history_can_wait(node, now);
+      telling.vacancy = watch.vacancy->place(now);
+    }
     network_.send(peer_of(node), {group.id, telling, watch.life});
     if (!is_one_of<AskStatus>(request))
       network_.send(peer_of(node), {group.id, request, watch.life});

@@ -38,6 +38,8 @@ class Reconciler {
   // The latest instant that its groups are known to have passed, for a live dataset.
   Instant passed_by(const std::string& dataset, const Catalog& catalog) const;
 
+  std::optional<Sighting> sighting_of(GroupId group) const;  // S7
+
   Uptime due() const { return due_; }
 
   // Why a dead replica is not being replaced, and why a drain stands still.
@@ -75,6 +77,9 @@ class Reconciler {
     std::optional<std::pair<NodeId, Duration>> last_call;
     std::optional<NodeId> joining;
     std::optional<Vacancy> vacancy;
+    std::set<NodeId> seen_alive;          // By this writer. It takes the others' word for the rest.
+    std::optional<VacantPlace> recalled;  // By one of those, from an earlier writer.
+    Sighting seen;
     Duration unreached_for{};  // That one answers, but has not heard of the group from its peers.
     std::optional<Instant> listed_at;  // A bound of its anchors, once they list this group.
     std::optional<Config> elsewhere;   // Of a replica on a node that the catalogue lacks.
@@ -114,6 +119,7 @@ class Reconciler {
                                                 Watch& watch, Now now);
   std::optional<Group> replace_the_limping(const Catalog& catalog, const Group& group, Watch& watch,
                                            Now now);
+  static void catch_up_with_earlier_writers(const Group& group, Watch& watch, Now now);
   static std::optional<Group> review_vacancy(const Catalog& catalog, const Group& group,
                                              Watch& watch, Now now);
   static bool has_lost_its_vote(const Catalog& catalog, const Group& group, const Watch& watch,

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "directory/ability.h"
 #include "directory/placement.h"
 #include "directory/timing.h"
-#include "group/unfetched.h"
 
 namespace freezeframe::directory {
 namespace {
@@ -54,13 +54,11 @@ bool gets_in_the_way(const Topology& topology, const Group::Replacement& step,
 std::optional<std::uint64_t> size_if_well(const Group& group, const GroupStatus& status) {
   std::uint64_t size = 0;
   for (const NodeId node : group.roster) {
-    const auto replica = status.find(node);
-    if (replica == status.end() || !is_verified(replica->second) ||
-        has_unfetched(replica->second) ||
+    if (!ability_of(status, node).has_fetched ||
         !check_stayers_reach_the_tier(status, node, replicas_of(group))) {
       return std::nullopt;
     }
-    size = std::max(size, replica->second.stored_bytes);
+    size = std::max(size, status.at(node).stored_bytes);
   }
   return size;
 }

@@ -13,13 +13,19 @@ Duration vote_wait(const Catalog& catalog, const Group& group);
 // V8. Both of its peers have left it out for most of a minute, though it is up.
 bool is_limping(const GroupStatus& status, NodeId node);
 
-// The place of a node that fell silent, and may only be rebooting.
+// For how long both of its peers have not heard it. This outlives a change of the directory's
+// writer.
+Duration unheard_by_peers(const GroupStatus& status, NodeId node);
+
+// The place of a node that fell silent, and may only be rebooting. The group's replicas are told of
+// it, and tell the next writer.
 class Vacancy {
  public:
   // It will have been away for `replace_after` once `left` has passed.
-  Vacancy(const Group::Replacement& filled, Duration left, Now now)
-      : filled_(filled), until_(now.steady + left) {}
+  Vacancy(const VacantPlace& place, Now now)
+      : filled_{place.away, place.filled_by}, until_(now.steady + place.left) {}
 
+  VacantPlace place(Now now) const;
   NodeId away() const { return filled_.leaving; }
   void on_status(NodeId from, const ReplicaStatus& status);
 
