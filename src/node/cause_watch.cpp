@@ -178,6 +178,7 @@ CauseNews::Missing CauseWatch::missing(const Key& key, Now now) const {
 void CauseWatch::on_turn(Now now) {
   reports_.on_turn(now);
   if (awaited_.empty() || !context_.replica.verified()) return;
+  a_peer_has_history_ = context_.replica.has_a_peer_with_history(now);
   if (now.steady >= sweep_at_) {
     sweep_at_ = now.steady + timing::await_lasts;
     std::erase_if(awaited_, [&](const auto& each) { return each.second.expires_at <= now.steady; });
@@ -320,8 +321,13 @@ void CauseWatch::on_out_of_reach(const std::vector<Key>& keys) {
   if (entry == awaited_.end()) return;
   const Key key = keys.front();
   const Awaited awaited = std::move(awaited_.extract(entry).mapped());
-  const auto tell = [this, key, awaited](std::uint64_t content) {
-    CauseNews news{.out_of_reach = {key}};
+  // E7, P10. That this replica has yet to fetch the history says nothing of the cause.
+  const bool leaves_it_to_a_peer =
+      a_peer_has_history_ && !context_.history.keeping().unfetched.empty();
+  if (leaves_it_to_a_peer && !awaited.as_latest) return;
+  const auto tell = [this, key, awaited, leaves_it_to_a_peer](std::uint64_t content) {
+    CauseNews news;
+    if (!leaves_it_to_a_peer) news.out_of_reach = {key};
     if (awaited.as_latest) news.delivered = {{key, Verdict::saved, *awaited.as_latest, content}};
     for (const Peer peer : awaited.peers)
       context_.network.send(peer, {context_.group, KeyMessage{news}});

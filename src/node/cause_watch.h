@@ -54,6 +54,7 @@ class CauseWatch {
   // and a queue of them would starve the very work that clears it.
   bool reading_tails_ = false;
   std::vector<Key> sought_in_the_past_;
+  bool a_peer_has_history_ = true;  // As of the last turn.
   Uptime doubt_search_at_ = never;
   Uptime sweep_at_ = long_ago;
   Instant frontier_wanted_;

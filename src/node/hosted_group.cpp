@@ -69,12 +69,12 @@ Life life_in_mark(Disk& disk, const std::string& folder) {
   return payload ? deserialize<Life>(*payload).value_or(Life{}) : Life{};
 }
 
-Result<> move_aside(Disk& disk, const std::string& folder) {
+Result<> move_aside(Disk& disk, GroupId group) {
   const std::vector<std::string> names = TRY(disk.list(""));
-  for (std::size_t number = 1;; ++number) {
-    const std::string name = fmt::format("{}{}{}", folder, former_infix, number);
+  for (std::uint32_t number = 1;; ++number) {
+    const std::string name = former_folder(group, CopyNumber{number});
     if (std::ranges::binary_search(names, name)) continue;
-    TRY(disk.rename(folder, name));
+    TRY(disk.rename(folder_of(group), name));
     return disk.sync_folder("");
   }
 }
@@ -92,6 +92,10 @@ Result<Term> read_retirement(const storage::Folder& folder) {
 
 std::string folder_of(GroupId group) {
   return group == directory_group ? "directory" : fmt::format("group-{}", raw(group));
+}
+
+std::string former_folder(GroupId group, CopyNumber number) {
+  return fmt::format("{}{}{}", folder_of(group), former_infix, raw(number));
 }
 
 std::optional<GroupId> group_in(const std::string& folder) {
@@ -261,6 +265,7 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
     const Duration wait =
         std::clamp<Duration>(ask->history_can_wait, 0ns, 3 * directory::timing::quiet_interval_max);
     parts_->history->put_off_backfill(now.steady + wait);
+    if (ask->vacancy) std::tie(vacancy_, told_of_vacancy_at_) = std::tie(ask->vacancy, now.steady);
   }
   parts_->replica.on_message(from, std::move(message), now);
 }
@@ -317,6 +322,7 @@ CatalogPtr HostedGroup::settled_catalog() const {
 // A directory that has been forced may have lost its word of another recovery.
 void HostedGroup::answer_canvass(GroupId group, CanvassAnswer& answer) const {
   if (phase_ != Phase::running || !parts_->directory) return;
+  parts_->directory->add_sighting(group, answer);
   const protocol::ReplicaState& state = parts_->replica.state();
   if (!state.verified || !state.working() || state.current->joint ||
       !contains(state.current->roster, host_.id) ||
@@ -354,6 +360,9 @@ void HostedGroup::on_message(Peer from, Message&& message, Now now) {
                    parts_->keys.on_message(from, std::move(body), now);
                  },
                  [&](CopyMessage& body) {
+                   if (const auto* ask = std::get_if<AskChunk>(&body);
+                       ask != nullptr && ask->search)
+                     return on_search(from, *ask->search);
                    const auto* chunk = std::get_if<FileChunk>(&body);
                    if (chunk != nullptr && parts_->cuts && is_node(from))
                      parts_->cuts->on_vouchers(chunk->vouchers);
@@ -365,6 +374,26 @@ void HostedGroup::on_message(Peer from, Message&& message, Now now) {
                  [&](GroupMessage& body) { on_group_message(from, std::move(body), now); },
              },
              message.body);
+}
+
+// E8. Only a replica that works knows all that its branch has given up.
+void HostedGroup::search_for_records() {
+  std::optional<std::vector<Hold>> spans = parts_->history->take_search();
+  const protocol::ReplicaState& state = parts_->replica.state();
+  if (!spans || !state.working()) return;
+  RARE_PATH("node: every node is asked for records");
+  const AskChunk ask{.serial = unasked_serial,
+                     .file = any_records,
+                     .search = RecordSearch{std::move(*spans), state.current->given_up}};
+  for (const NodeId node : host_.cluster.all)
+    parts_->copies->send(peer_of(node), {group_, CopyMessage(ask)});
+}
+
+// One that works is asked as a peer. Its compactor would sweep away any file made for an offer.
+void HostedGroup::on_search(Peer from, const RecordSearch& search) {
+  const protocol::ReplicaState& state = parts_->replica.state();
+  if (is_node(from) && is_known(life_) && !(state.verified && state.in_roster()))
+    answer_search(*parts_->history, state.vote, CopyNumber{}, from, search);
 }
 
 void HostedGroup::on_disconnect(Peer peer, Now now) {
@@ -414,6 +443,7 @@ Uptime HostedGroup::run_parts(Now now) {
   if (host_.has_directory)
     parts_->history->set_others_stable(parts_->replica.state().listing.last().others_stable);
   parts_->moves.on_turn(now);
+  search_for_records();
   parts_->speed.on_turn(parts_->replica.frontier(), now.steady);
   lag_.on_turn(parts_->replica.state(), parts_->replica.frontier(), now);
   const protocol::GroupClock& clock = parts_->replica.clock();
@@ -473,9 +503,7 @@ void HostedGroup::set_aside() {
   const auto result = std::make_shared<Result<>>();
   after(
       Lane::upkeep,
-      [&disk = host_.disk, folder = folder_of(group_), result] {
-        *result = move_aside(disk, folder);
-      },
+      [&disk = host_.disk, group = group_, result] { *result = move_aside(disk, group); },
       [this, result] {
         phase_ = Phase::closed;
         outlived_ = false;
@@ -588,12 +616,17 @@ ReplicaStatus HostedGroup::status(Now now) const {
   status.blocks_overdue = usage.blocks_overdue;
   status.full = usage.full || no_space;
   status.growth = usage.growth;
+  if (vacancy_ && now.steady < told_of_vacancy_at_ + timing::vacancy_kept_for) {
+    status.vacancy = vacancy_;
+    status.vacancy->left -= now.steady - told_of_vacancy_at_;
+  }
   status.frontier_speed = parts_->speed.at(status.frontier, now.steady);
   if (parts_->directory) status.warnings = parts_->directory->troubles(now);
   status.tier = parts_->cuts ? parts_->cuts->trouble() : usage.tier;
   if (may_rest() && (status.role != ReplicaStatus::Role::recovering || resting(now))) {
     status.waiting_for.clear();  // It has not been listening for its peers.
     status.unheard.clear();
+    status.unheard_for.clear();
   }
   if (status.trouble.empty()) status.trouble = std::move(usage.trouble);
   if (phase_ == Phase::running && parts_->unsynced_since &&

@@ -18,6 +18,7 @@ constexpr std::string_view dropped_suffix = ".dropped";
 
 // With the folder's name and a number: where data of another life, or branch, is set aside.
 constexpr std::string_view former_infix = ".former-";
+std::string former_folder(GroupId group, CopyNumber number);
 
 // Tells a reader to ask another replica, so that it need not wait to find out.
 void refuse_if_read(const Node::Host& host, Peer from, const Message& message,
@@ -114,6 +115,8 @@ class HostedGroup final : private Store::Listener {
   void close();
   void probe(Now now);
   Uptime run_parts(Now now);
+  void search_for_records();
+  void on_search(Peer from, const RecordSearch& search);
   void after(Lane lane, std::function<void()> job, std::function<void()> done);
 
   Node::Host& host_;
@@ -133,6 +136,8 @@ class HostedGroup final : private Store::Listener {
   std::optional<Pledges> pledges_;    // Of the last replica, if its store failed.
   std::optional<Config> retired_by_;  // Set until the files are wiped and the store reopened.
   Uptime probe_at_ = long_ago;
+  std::optional<VacantPlace> vacancy_;
+  Uptime told_of_vacancy_at_ = long_ago;
   std::shared_ptr<void> alive_ = std::make_shared<char>();
 };
 

@@ -23,7 +23,9 @@ constexpr Duration placement_wait = 5s;
 std::string warning_of(const std::vector<std::string>& former_folders) {
   return fmt::format(
       "`{}`{} in its data folder was set aside, as data of another life of its group or from "
-      "before a forced recovery. Delete it if it is of no use",
+      "before a forced recovery. It may be the only copy of some records. Keep it while any "
+      "history "
+      "has fewer than three copies, since its group takes back from it what it lacks",
       former_folders.front(),
       former_folders.size() > 1 ? fmt::format(", like {} more,", former_folders.size() - 1) : "");
 }
@@ -84,6 +86,12 @@ HostedGroup* Node::find(GroupId group) {
 }
 
 void Node::on_message(Peer from, Message&& message, Now now) {
+  if (const auto* ask = std::get_if<AskChunk>(std::get_if<CopyMessage>(&message.body))) {
+    const bool is_for_a_former_copy = ask->copy.value_or(CopyNumber{}) != CopyNumber{};
+    if ((ask->search || is_for_a_former_copy) && is_node(from))
+      former_copies_.on_ask(from, message.group, message.life, *ask, now);
+    if (is_for_a_former_copy) return;
+  }
   if (std::holds_alternative<GroupMessage>(message.body)) {
     on_group_message(from, std::move(message), now);
   } else if (auto* seed = std::get_if<Seed>(std::get_if<CopyMessage>(&message.body))) {
@@ -227,7 +235,9 @@ void Node::take_leave(Now now) {
   for (const auto& [id, group] : schedule_.active()) group->take_leave(now);
 }
 
-Uptime Node::on_turn(Now now) { return schedule_.on_turn(now); }
+Uptime Node::on_turn(Now now) {
+  return std::min(schedule_.on_turn(now), former_copies_.on_turn(now));
+}
 
 std::map<GroupId, ReplicaStatus> Node::status(Now now) const {
   std::map<GroupId, ReplicaStatus> statuses;

@@ -8,6 +8,7 @@
 #include "group/canvass.h"
 #include "node/boot_memory.h"
 #include "node/drained_file.h"
+#include "node/former_copies.h"
 #include "node/schedule.h"
 #include "query/history.h"
 #include "tier/host.h"
@@ -93,6 +94,7 @@ class Node final : public Machine {
   DrainedFile drained_{host_.disk, host_.workers};
   Schedule::Groups groups_;
   Schedule schedule_{groups_};
+  FormerCopies former_copies_{host_.disk, host_.workers, host_.network, host_.shape};
   std::vector<AskStatus::Placed> placed_;
   Uptime placement_due_ = long_ago;
   std::vector<CrowdedGroups> crowded_;

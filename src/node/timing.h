@@ -71,6 +71,14 @@ constexpr Duration tier_search_max = 250ms;
 // Long enough to hear both peers and to go through a term. Each step of that is news again.
 constexpr Duration awake_for = protocol::timing::presence + protocol::timing::heartbeat;
 
+// A replica keeps the directory's word of a vacancy for so long, which covers a change of writer.
+constexpr Duration vacancy_kept_for = 1min;
+
+// --- former_copies.cpp
+
+// After the last request. A group that still needs it searches again.
+constexpr Duration former_copy_open_for = 30s;
+
 // --- schedule.cpp
 
 // Resting replicas greet their peers in turn, from which a peer with a new disk learns of them.
