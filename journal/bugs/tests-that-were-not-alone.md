@@ -9,3 +9,14 @@
 **Cost.** About a minute and a half of CI.
 
 **Test.** `test_waiting_for_the_disk_is_no_room`.
+
+## The two terms between sites
+
+`test_far_members_stay_until_their_site_is_cut_off` once saw two terms, while a large file was being read beside it. We guessed that a stalled disk stops the frontier, and that the standby blames the writer for that. It does not. In the test's own set-up we paused each party eight times, for 30 to 300 ms:
+
+| Paused | New terms |
+|---|---|
+| All three nodes; the two near ones; the standby; nobody | None |
+| The first gateway | One, at the first pause of 100 ms. It was the standby from then on. |
+
+So a takeover needs the writer itself to stall for about 80 ms, or the test's relays, which are threads of one Python process. That takeover is right. The test needs a quiet machine, as its mark says, and now gets one. The failed run's logs are gone, so which of the two stalled is not known.
