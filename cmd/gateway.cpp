@@ -99,6 +99,8 @@ Result<> run(const Arguments& arguments) {
   start_logging();
   for (const devices::BadDevice& bad : settings.bad_devices)
     log_event(Level::error, "device_refused", {{"device", bad.place}, {"why", bad.why}});
+  // No wait brings that right, and a service that runs on would seem to be recording.
+  if (settings.devices.empty() && !settings.taps.empty()) TRY(devices::open_packet_socket());
   const auto gateway = TRY(DeviceGateway::open(arguments.cluster, settings));
   Result<> outcome;
   for (bool announced = false; outcome;) {

@@ -85,6 +85,20 @@ def test_systemd_accepts_the_units(root: Path, tmp_path: Path) -> None:
     assert checked.returncode == 0 and "freezeframe" not in checked.stderr, checked.stderr
 
 
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+def test_the_manual_s_edit_gives_a_gateway_raw_sockets(tmp_path: Path) -> None:
+    units = shutil.copytree(ROOT / "packaging/systemd", tmp_path / "lib")
+    edit = tmp_path / "etc/freezeframe-gateway@bay.service.d/override.conf"
+    edit.parent.mkdir(parents=True)
+    edit.write_text((ROOT / "docs/substations.md").read_text().split("```ini\n")[1].split("```")[0])
+    settings = subprocess.run(
+        ["systemd-analyze", "verify", "--man=no", "freezeframe-gateway@bay.service"],
+        capture_output=True, text=True, env={**os.environ, "SYSTEMD_LOG_LEVEL": "debug",
+                                             "SYSTEMD_UNIT_PATH": f"{tmp_path}/etc:{units}:"}).stdout
+    for key in "AmbientCapabilities", "CapabilityBoundingSet":
+        assert re.search(rf"{key}: cap_net_raw$", settings, re.M), settings
+
+
 def test_a_node_s_unit_waits_until_the_clock_is_synchronised(tmp_path: Path) -> None:
     units = ROOT / "packaging/systemd"
     for order in "Wants", "After":
@@ -110,7 +124,7 @@ def start_unit(root: Path, machine: Path, kind: str, instance: object) -> subpro
     """Runs its command as systemd would, as a user who can write only its state."""
     units = root / "usr/lib/systemd/system"
     text = (units / f"freezeframe-{kind}@.service").read_text()
-    text += (units / "freezeframe-.service.d/shared.conf").read_text()
+    text += (units / "freezeframe-.service.d/00-shared.conf").read_text()
     text = re.sub(r"(?<=[ =])/(?=etc|var|usr)", f"{machine}/", text.replace("%i", str(instance)))
     keys = dict(re.findall(r"(?m)^(\w+)=(.*)", text))
     env = dict([keys["Environment"].split("=")], FREEZEFRAME_REALTIME="0")
