@@ -71,15 +71,15 @@ void GroupClock::hear_leader(Peer from, Instant clock) {
 }
 
 // C5. No clock that is right shows a time that has yet to come, so these wall clocks are wrong.
-bool GroupClock::keeps_to_the_ceiling(Now now) const {
-  if (!ceiling_ || !state_.current || left_behind_ || has_leapt_ ||
+bool GroupClock::keeps_its_time(Now now) const {
+  if (!ceiling_ || !state_.current || has_leapt_ ||
       now.steady >= leader_.at + timing::witness_stays) {
     return false;
   }
   const Duration skew = skew_allowed();
   return leader_.offset > offset_of(now.wall, now) + skew &&
-         leader_.offset >= *ceiling_ - skew - state_.current->settings.lateness &&
-         leader_.offset <= *ceiling_ + skew && !end_of_leap_second(now);
+         leader_.offset >= kept_offset() - skew - state_.current->settings.lateness &&
+         leader_.offset <= kept_offset() + skew && !end_of_leap_second(now);
 }
 
 void GroupClock::on_time_of_siblings(Instant time, Now now) {
@@ -128,9 +128,10 @@ Instant GroupClock::standing_through_a_leap(Now now) const {
 void GroupClock::advance(Now now) {
   leap_ends_ = end_of_leap_second(now);
   now_ = now;
+  if (ceiling_) surplus_ = std::clamp(*ceiling_ - offset_of(now.wall, now), 0ns, surplus_);
   has_leapt_ =
       ceiling_ &&
-      (leap_ends_ || (has_leapt_ && offset_of(now.wall, now) < *ceiling_ - timing::jump_min));
+      (leap_ends_ || (has_leapt_ && offset_of(now.wall, now) < kept_offset() - timing::jump_min));
   if (const auto clock = std::exchange(leader_.just_heard, std::nullopt))
     std::tie(leader_.offset, leader_.at) = std::pair(offset_of(*clock, now), now.steady);
   bool news = false;
@@ -343,20 +344,21 @@ void GroupClock::rise(Now now) {
   passed_since_ = never;
 }
 
-// The ceiling itself never falls. But after a leap second, say, it is no longer the time.
+// The ceiling itself never falls. But after a leap second, say, it is no longer the time, and a
+// later step back has to be judged from where the clocks have settled.
 void GroupClock::note_clocks_beneath(Now now) {
   const std::vector<Duration> offsets = offsets_since(now.steady - timing::presence, now);
-  const Duration beneath_by = *ceiling_ - offsets.back();
+  const Duration beneath_by = kept_offset() - offsets.back();
   const bool are_beneath = beneath_by > timing::jump_min;
-  const bool all_say_so = are_beneath && offsets.size() > 2 && !keeps_to_the_ceiling(now);
+  const bool all_say_so = are_beneath && offsets.size() > 2 && !keeps_its_time(now);
   beneath_since_ = all_say_so ? std::min(beneath_since_, now.steady) : never;
-  const bool have_stayed = beneath_since_ != never &&
-                           (now.steady - beneath_since_) / timing::jump_outlasted >= beneath_by;
-  left_behind_ = are_beneath && (left_behind_ || have_stayed);
+  if (!all_say_so || (now.steady - beneath_since_) / timing::jump_outlasted < beneath_by) return;
+  surplus_ += beneath_by;
+  beneath_since_ = never;
 }
 
 Instant GroupClock::kept(Now now) const {
-  return ceiling_ && !left_behind_ ? instant_at(*ceiling_, now) : beginning_of_time;
+  return ceiling_ ? instant_at(kept_offset(), now) : beginning_of_time;
 }
 
 std::optional<Instant> GroupClock::outrun(Now now) const {
@@ -364,7 +366,7 @@ std::optional<Instant> GroupClock::outrun(Now now) const {
 }
 
 Now GroupClock::vouched(Now now) const {
-  if (keeps_to_the_ceiling(now)) return {instant_at(*ceiling_, now), now.steady};
+  if (keeps_its_time(now)) return {kept(now), now.steady};
   now.wall = ceiling_ ? std::min(standing_through_a_leap(now), instant_at(*ceiling_, now))
                       : beginning_of_time;
   return now;
@@ -372,7 +374,7 @@ Now GroupClock::vouched(Now now) const {
 
 Now GroupClock::steadied(Now now) const {
   const bool jumped = ceiling_ && offset_of(now.wall, now) > *ceiling_ + timing::jump_min;
-  return jumped || keeps_to_the_ceiling(now) ? vouched(now) : now;
+  return jumped || keeps_its_time(now) ? vouched(now) : now;
 }
 
 // A time service may have stepped every clock, the writer's too. Its batches then wait for the

@@ -33,7 +33,7 @@ class GroupClock {
 
   // This wall clock, or the ceiling if that is earlier. The beginning of time until there is one.
   // Here and in `tolerated`, the clock stands still through a leap second. C5: here and in the next
-  // three, the ceiling stands in for a wall clock that has stepped back, while a writer bears it
+  // three, the kept time stands in for a wall clock that has stepped back, while a writer bears it
   // out.
   Now vouched(Now now) const;
 
@@ -47,8 +47,8 @@ class GroupClock {
   // unknown.
   Now shown(Now now) const;
 
-  // The ceiling, for a gateway to check its clock by: these wall clocks may have stepped back. It
-  // is unknown, too, once all three have stayed beneath it for long.
+  // The time that the group has kept, for a gateway to check its clock by: these wall clocks may
+  // have stepped back. It is the ceiling, less any fall that all three have kept up for long.
   Instant kept(Now now) const;
 
   // In doubt, the time that has been kept since an earlier process, if the clocks are far past it.
@@ -97,7 +97,8 @@ class GroupClock {
   };
 
   void hear_leader(Peer from, Instant clock);
-  bool keeps_to_the_ceiling(Now now) const;
+  bool keeps_its_time(Now now) const;
+  Duration kept_offset() const { return *ceiling_ - surplus_; }
   std::optional<Instant> end_of_leap_second(Now now) const;
   Instant standing_through_a_leap(Now now) const;
   std::vector<Duration> offsets_since(Uptime since, Now now) const;  // Sorted, with its own.
@@ -123,9 +124,9 @@ class GroupClock {
   std::optional<Duration> ceiling_;  // An offset.
   Uptime passed_since_ = never;      // Two clocks have been past the ceiling since then,
   Duration passed_by_{};             // by at least this.
-  Uptime beneath_since_ = never;     // All three clocks have been beneath it since then.
-  bool left_behind_ = false;         // They have stayed there.
-  bool has_leapt_ = false;           // This clock is beneath it by a leap second.
+  Duration surplus_{};               // How far it is past the time that the group has kept.
+  Uptime beneath_since_ = never;     // All three clocks have been beneath that time since then.
+  bool has_leapt_ = false;           // This clock is beneath that time by a leap second.
   Leader leader_;
 
   // Until there is a ceiling:

@@ -64,6 +64,27 @@ TEST_F(StepBack, StallsNothingThoughReplicasArePausedInTurn) {
   expect_no_stall();
 }
 
+// The ceiling has followed the first step, and is past the time for good.
+TEST_F(StepBack, StallsNothingAfterAnEarlierCorrectionNorOutvotesAGatewayThatStarts) {
+  for (const Duration error : {300ms, 0ms}) {
+    step_machines(sensor_error = error);
+    run_for(6s);
+  }
+  const std::size_t rejected = sent - gateway.count(Verdict::saved);
+  lag = {};
+  step_machines(-700ms);
+  run_for(2s);
+  rig.run_for(30ms);
+  EXPECT_GE(gateway.count(Verdict::saved), sent - rejected);
+  EXPECT_LT(lag, 50ms);
+
+  const SensorId second = rig.add_sensor(0);
+  rig.gateway_clock_error = -700ms;
+  Station& newcomer = rig.add_gateway({second}, {.slot = "south"}, false);
+  run_for(500ms);
+  EXPECT_EQ(newcomer.write({second, 1, rig.now()}).verdict, Verdict::saved);
+}
+
 // Then the clocks were fast, and the frontier must wait for the true time.
 TEST_F(StepBack, IsFollowedIfTheSensorsGoWithIt) {
   step_machines(sensor_error = -1s);
