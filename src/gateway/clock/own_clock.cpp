@@ -33,8 +33,8 @@ constexpr int drift_parts = 2000;
 // What trusted sensors have shown stands for this long, since few hearings hear a slow one.
 constexpr Duration sensors_remembered = 2s;
 
-// Sensors that step forward within this of the wall clock have the same time service.
-constexpr Duration stepped_together = 500ms;
+// A step is taken for false if no trusted sensor has settled it in this long.
+constexpr Duration trial_max = 1min;
 
 // A path's jitter could pass for a smaller rise, so such rises are left to add up.
 constexpr Duration rise_min = nodes_alone_min / 2;
@@ -57,8 +57,9 @@ Duration whole_seconds(Duration span) { return std::chrono::round<std::chrono::s
 
 }  // namespace
 
-OwnClock::OwnClock(Now now)
-    : offset_(offset_of(now.wall, now.steady)),
+OwnClock::OwnClock(Now now, bool is_a_scripts)
+    : is_a_scripts_(is_a_scripts),
+      offset_(offset_of(now.wall, now.steady)),
       wall_offset_(offset_),
       hearing_length_(hearing_first),
       hearing_end_(now.steady + hearing_first),
@@ -67,6 +68,7 @@ OwnClock::OwnClock(Now now)
 
 OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_skew) {
   const bool was_confirmed = confirmed_;
+  max_skew_ = max_skew;
   heard_through_ = std::min(heard_through, now.steady);
   for (auto& [node, bounds] : heard_.nodes) {
     bounds.least = std::max(bounds.least, offset_of(bounds.latest, now.steady));
@@ -76,7 +78,10 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_ske
   if (!differs) offset_ = wall_offset;
   if (wall_offset >= std::exchange(wall_offset_, wall_offset) + rise_min) {
     wall_rose_at_ = now.steady;
-    rise_seen_at_ = never;
+    trial_.reset();
+    // The sensors may have been heard between the step and this reading.
+    if (heard_.sensors < wall_offset + nodes_alone_min)
+      heard_.sensors_within_wall = std::max(heard_.sensors_within_wall, heard_.sensors);
   }
   Reading reading{Instant{now.steady.time_since_epoch() + offset_}};
   // One reading proves nothing: the process may have been paused between its two clocks.
@@ -104,15 +109,17 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_ske
     reading.moved = wall_offset - offset_;
     wall_rose_at_ = agreed_at_ = now.steady;
     proposed_ = 0ns;
-  } else if (may_follow_step() && have_sensors_risen_too()) {
+  } else if (const Duration rise = rise_borne_out(); rise > 0ns) {
     RARE_PATH("gateway: its sensors step with its wall clock");
-    reading.moved = wall_rise();
-    wall_rose_at_ = now.steady;
+    reading.moved = rise;
+    wall_rose_at_ = followed_at_ = now.steady;
+    has_followed_ = true;
     proposed_ = 0ns;
   } else if (now.steady >= hearing_end_ && heard_.rows >= rows_min && !awaits_sensors_) {
     // A pause of the gateway can mislead one hearing, so the next has to bear it out.
     Duration wanted = verdict(wall_offset) - offset_;
-    if (have_nodes_jumped_back(wanted, wall_offset, now.steady)) {
+    if ((wanted < 0ns && is_following_a_step(now.steady)) ||
+        have_nodes_jumped_back(wanted, wall_offset, now.steady)) {
       wanted = 0ns;
     } else {
       agreed_at_ = now.steady;
@@ -135,6 +142,7 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_ske
     hearing_end_ = now.steady + hearing_length_;
   }
   offset_ += reading.moved;
+  caught_up_to_.reset();
   reading.instant += reading.moved;
   const bool wall_is_close = abs(wall_offset - offset_) <= max_skew;
   if (was_confirmed && !reading.leapt_at && abs(reading.moved) > max_skew) {
@@ -145,7 +153,7 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_ske
   }
   if (wall_is_close) wall_close_at_ = now.steady;
   false_lead_ -= std::min(reading.moved, 0ns);
-  review_wall_rise(now.steady);
+  review_wall_rise(reading.instant, now.steady);
   wall_error_ = stepped ? wall_offset - offset_ : Duration::zero();
   if (leap_midnight_ && reading.instant >= *leap_midnight_) leap_midnight_.reset();
   return reading;
@@ -188,29 +196,50 @@ Duration OwnClock::slewed_lead() const {
 
 bool OwnClock::may_follow_step() const { return wall_rise() >= rise_min; }
 
-// Then a time service has corrected both. That cannot wait for a hearing, which needs the nodes:
-// the records would be `future` meanwhile, and the other of a pair might save the same ones.
-bool OwnClock::have_sensors_risen_too() const {
-  std::optional<Duration> shown = heard_.sensors_within_wall;
-  if (heard_.sensors < wall_offset_ + nodes_alone_min) shown = std::max(shown, heard_.sensors);
-  return shown && *shown - offset_ > std::max(disagreement_min, sensors_lead_ + wall_rise() / 2);
+// How far to follow the wall clock, since a time service has corrected the sensors too. That cannot
+// wait for a hearing, which needs the nodes: the records would be `future` meanwhile, and the other
+// of a pair might save the same ones.
+//
+// A device may send the frames between the two times, and stall at any of them. So the clock goes
+// as far as each such frame that would otherwise be `future`. It goes no further until half the
+// step is shown, or a glitch of one device could carry it any distance.
+Duration OwnClock::rise_borne_out() const {
+  if (!may_follow_step() || !heard_.sensors_within_wall) return 0ns;
+  const Duration lead = *heard_.sensors_within_wall - offset_;
+  const Duration usual = std::min(sensors_lead_, nodes_alone_min);
+  if (lead > std::max(disagreement_min, usual + wall_rise() / 2)) return wall_rise();
+  const Duration reached = caught_up_to_.value_or(offset_) - offset_;
+  const bool was_as_early =
+      sensors_lead_ > max_skew_ && abs(reached - sensors_lead_) <= nodes_alone_min;
+  return was_as_early ? 0ns : std::min(reached, wall_rise());
 }
 
-// A rise is false once the sensors have been heard well past it, and have not risen. That time has
-// passed shows nothing, since their records may be waiting unread, and one that is read late hides
-// its rise.
-void OwnClock::review_wall_rise(Uptime now) {
+// Sensors that are stalled still have their votes from before the step, a backlog seems to be from
+// before it too, and the nodes keep their former time. Together they must not take the clock back.
+bool OwnClock::is_following_a_step(Uptime now) const {
+  return (has_followed_ || now < std::max(followed_at_, resumed_at_) + sensors_remembered) &&
+         wall_offset_ > offset_ - nodes_alone_min;
+}
+
+// Records that are read late hide their sensors' rise, so no trial ends while the gateway is
+// behind.
+void OwnClock::review_wall_rise(Instant clock, Uptime now) {
   const Duration lead = std::max(wall_offset_ - offset_, 0ns);
   false_lead_ = std::min(false_lead_, lead);
-  rise_seen_at_ = may_follow_step() ? std::min(rise_seen_at_, now) : never;
-  const Uptime heard =
-      std::clamp(last_sensor_at_, heard_through_ - sensors_remembered, heard_through_);
-  if (heard - stepped_together >= rise_seen_at_ && now - heard_through_ < wall_rise() / 4) {
-    false_lead_ = lead;
-    rise_seen_at_ = never;
+  if (!may_follow_step()) {
+    trial_.reset();
+  } else if (!trial_) {
+    trial_.emplace(clock, now);
+  } else if (now - heard_through_ < wall_rise() / 4) {
+    const bool has_witnesses = !is_a_scripts_ && first_sensor_at_ != never;
+    if (trial_->are_sensors_steady() ||
+        heard_through_ >= trial_->began() + (has_witnesses ? trial_max : sensors_remembered)) {
+      false_lead_ = lead;
+      trial_.reset();
+    }
   }
-  if (sensors_ && wall_rise() < disagreement_min)
-    sensors_lead_ = std::min(sensors_->offset - offset_, nodes_alone_min);
+  has_followed_ = has_followed_ && trial_;
+  if (sensors_ && wall_rise() < disagreement_min) sensors_lead_ = sensors_->offset - offset_;
 }
 
 // The nodes may have put it back before any sensor had spoken.
@@ -363,8 +392,12 @@ Now OwnClock::witnessed(Now now) const {
   return now;
 }
 
-void OwnClock::hear_sensor(SensorId sensor, Instant its_clock, Uptime now) {
+void OwnClock::hear_sensor(SensorId sensor, Instant its_clock, Uptime now, double rate) {
   told_a_second_at_ = now;
+  const Duration offset = offset_of(its_clock, now);
+  const Duration reached = caught_up_to_.value_or(offset_ + max_skew_);
+  const std::chrono::duration<double> further = offset - reached;
+  if (rate > 0 && offset > reached && further.count() * rate <= 1.5) caught_up_to_ = offset;
   note_sensor(sensor, its_clock, now);
 }
 
@@ -375,7 +408,10 @@ void OwnClock::note_sensor(SensorId sensor, Instant its_clock, Uptime now) {
   if (offset < wall_offset_ + nodes_alone_min)
     heard_.sensors_within_wall = std::max(heard_.sensors_within_wall.value_or(offset), offset);
   first_sensor_at_ = std::min(first_sensor_at_, now);
-  last_sensor_at_ = now;
+  if (now > std::exchange(last_sensor_at_, now) + sensors_remembered / 2 &&
+      now < followed_at_ + trial_max)
+    resumed_at_ = now;
+  if (trial_ && offset < wall_offset_ + nodes_alone_min) trial_->hear(its_clock, now);
   if (!sensors_ || offset >= sensors_->offset || now > sensors_->at + sensors_remembered)
     sensors_ = {offset, now};
 }

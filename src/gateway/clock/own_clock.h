@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "gateway/clock/sensor_votes.h"
+#include "gateway/clock/step_trial.h"
 
 namespace freezeframe::gateway {
 
@@ -24,7 +25,9 @@ class OwnClock {
   // A wall clock may have been slewed by this much, and by a tenth of the time since.
   static constexpr Duration slew_max = 1s;
 
-  explicit OwnClock(Now now);
+  // A script's records have the times of its wall clock, so it does not wait for them to judge a
+  // step of that.
+  explicit OwnClock(Now now, bool is_a_scripts = false);
 
   // The sensors' records that had come by `heard_through` have all been read.
   Reading read(Now now, Uptime heard_through = never, Duration max_skew = 100ms);
@@ -71,8 +74,8 @@ class OwnClock {
   // The nodes' wall clocks are as far ahead, so the next reading goes by the wall clock.
   void follow_wall() { follows_wall_ = true; }
 
-  // What a sensor's clock showed at some time before `now`.
-  void hear_sensor(SensorId sensor, Instant its_clock, Uptime now);
+  // What a sensor's clock showed at some time before `now`. It reports `rate` times a second.
+  void hear_sensor(SensorId sensor, Instant its_clock, Uptime now, double rate = 0);
 
   // The same, for a sensor that gives only the fraction of a second, and takes the second from this
   // clock. That second is no evidence, so the nodes' is put in its place.
@@ -124,8 +127,9 @@ class OwnClock {
 
   void note_sensor(SensorId sensor, Instant its_clock, Uptime now);
   Duration wall_rise() const;
-  bool have_sensors_risen_too() const;
-  void review_wall_rise(Uptime now);
+  Duration rise_borne_out() const;
+  bool is_following_a_step(Uptime now) const;
+  void review_wall_rise(Instant clock, Uptime now);
   bool do_sensors_side_with(Duration wall_offset) const;
   Bounds middle_node() const;
   void weigh_sensors(Duration wall_offset, Uptime now);
@@ -137,13 +141,20 @@ class OwnClock {
   bool is_narrow(Duration width) const;
   bool have_nodes_jumped_back(Duration wanted, Duration wall_offset, Uptime now) const;
 
+  bool is_a_scripts_;
   Duration offset_;  // This clock minus the monotonic one.
   Duration wall_error_{};
   Duration wall_offset_;   // At the last reading.
   Duration false_lead_{};  // So much of the wall clock's lead, the sensors have not borne out.
   Uptime wall_rose_at_ = long_ago;  // By a step, or as far as the sensors could show.
-  Uptime rise_seen_at_ = never;     // When it was first seen to lead by enough more than that.
-  Duration sensors_lead_{};         // Over this clock, before that rise.
+  std::optional<StepTrial> trial_;  // Since it came to lead by enough more than that.
+  Uptime followed_at_ = long_ago;   // When this clock last followed such a rise, or some of it.
+  Uptime resumed_at_ = long_ago;  // When the sensors spoke again after a silence, soon after that.
+  bool has_followed_ = false;     // In this trial.
+  Duration sensors_lead_{};       // Over this clock, before that rise.
+  // Since the last reading, frames have come ever earlier, a period at a time, up to this offset.
+  std::optional<Duration> caught_up_to_;
+  Duration max_skew_ = 100ms;  // At the last reading.
   Uptime heard_through_ = long_ago;
   Uptime last_sensor_at_ = long_ago;
   Duration proposed_{};  // The move that the last hearing called for.

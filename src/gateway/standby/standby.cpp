@@ -119,10 +119,10 @@ void Standby::listen() {
   for (auto each = parcels.rbegin(); each != parcels.rend() && each->arrival.latest >= listened_at_;
        ++each) {
     if (!each->records) continue;
-    // A record that comes too late here would not be saved by a takeover.
+    // A record that comes too late or too early here would not be saved by a takeover.
     const Instant due = context_.clock_at(each->arrival.earliest) - group_.stream.lateness();
     each->records->for_each([&](const Offer& offer, Instant base, std::uint32_t) {
-      if (base >= due) takeover_.hear(offer.key.sensor);
+      if (base >= due && (offer.flags & came_early) == 0) takeover_.hear(offer.key.sensor);
     });
   }
 }
