@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/doubt_tag.h"
+#include "client/sensor_marks.h"
 #include "runtime/monitoring/log.h"
 
 namespace freezeframe::gateway {
@@ -15,7 +16,7 @@ void tell_of_doubts(Admin& admin, const std::string& dataset, std::vector<ClockD
   std::erase_if(doubts, [&](const ClockDoubt& doubt) {
     const Sensor* sensor = known->find(doubt.sensor);
     const DoubtedSpan span{doubt.from, doubt.to};
-    if (sensor == nullptr || sensor->retired || doubts_all_of(sensor->tags, span)) return true;
+    if (sensor == nullptr || doubts_all_of(sensor->tags, span)) return true;
     const SensorSpec as_it_is{sensor->name, sensor->schema->channels, sensor->tags};
     add_doubt(lacking.try_emplace(sensor->id, as_it_is).first->second.tags, span);
     return false;
@@ -24,7 +25,7 @@ void tell_of_doubts(Admin& admin, const std::string& dataset, std::vector<ClockD
   specs.reserve(lacking.size());
   for (auto& [sensor, spec] : lacking) specs.push_back(std::move(spec));
   if (specs.empty()) return;
-  const auto told = admin.register_sensors(dataset, specs, 0, known);
+  const Result<> told = register_marks(admin, *known, std::move(specs));
   if (told) return doubts.clear();
   log_event(Level::warning, "sensor_not_updated", {{"why", told.error().message}});
 }

@@ -12,8 +12,9 @@ void Absence::on_read(Instant through, bool is_disconnected, Limits limits) {
   if (through > before) silent_for_ += std::min(through - before, timing::silence_step_max);
   if (limits.silence == Duration::max()) {
     if (is_away()) state_ = State::awaited;
-  } else if (silent_for_ >=
-             (is_disconnected ? std::min(limits.path, limits.silence) : limits.silence)) {
+  } else if (silent_for_ >= limits.lateness &&
+             silent_for_ >=
+                 (is_disconnected ? std::min(limits.path, limits.silence) : limits.silence)) {
     if (state_ != State::recalled || is_disconnected) state_ = State::away;
   }
 }
@@ -21,6 +22,7 @@ void Absence::on_read(Instant through, bool is_disconnected, Limits limits) {
 // Each recall holds every reader up. So a device that takes connections and sends no data is
 // recalled only once, until it has been out of reach.
 void Absence::on_break(Break kind) {
+  silent_for_ = std::max<Duration>(silent_for_, 0s);
   was_lost_ = was_lost_ || kind == Break::unreachable || (kind == Break::lost && !was_recalled_);
 }
 
@@ -30,8 +32,9 @@ bool Absence::may_ask(Instant now, Limits limits) {
     was_recalled_ = true;
     ask_at_ = now + limits.path;
   }
+  const bool is_back = was_lost_ && !std::exchange(was_asked_, true);
+  if (is_back || state_ == State::recalled) silent_for_ = -(limits.path + timing::start_delay_max);
   if (state_ != State::recalled) return true;
-  silent_for_ = {};
   if (now >= ask_at_) state_ = State::awaited;
   return now >= ask_at_;
 }

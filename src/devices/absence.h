@@ -10,7 +10,8 @@ class Absence {
  public:
   struct Limits {
     Duration silence = Duration::max();  // With that, it is never away.
-    Duration path{};  // The longest that its frames may take, with room to spare.
+    Duration path{};      // The longest that its frames may take, with room to spare.
+    Duration lateness{};  // No shorter silence makes it away, with or without a connection.
   };
 
   // How a connection, or an attempt at one, has ended.
@@ -26,7 +27,7 @@ class Absence {
   bool on_heard() {
     silent_for_ = {};
     read_through_ = end_of_time;
-    was_lost_ = was_recalled_ = false;
+    was_lost_ = was_recalled_ = was_asked_ = false;
     return std::exchange(state_, State::awaited) == State::away;
   }
 
@@ -47,10 +48,11 @@ class Absence {
 
   State state_ = State::awaited;
   Instant read_through_ = end_of_time;  // At the last read, unless it has been heard since.
-  Duration silent_for_{};
+  Duration silent_for_{};               // Negative until a command to send can have been obeyed.
   Instant ask_at_;
   bool was_lost_ = false;      // Since it was last heard or recalled.
   bool was_recalled_ = false;  // Since it was last heard.
+  bool was_asked_ = false;     // Likewise, on a new connection.
 };
 
 }  // namespace freezeframe::devices

@@ -1,5 +1,6 @@
 #include "devices/admission.h"
 
+#include "client/sensor_marks.h"
 #include "devices/device_wishes.h"
 #include "devices/timing.h"
 #include "directory/registration.h"
@@ -158,7 +159,7 @@ CatalogPtr Admission::tell_of_doubts(CatalogPtr catalog) {
       doubts_.lacking_in(dataset, !admin_.stale(), SensorChooser(dataset, settings_, names_));
   // The first step takes on the sensors that it knows, and they do not wait for a silent directory.
   if (specs.empty() || (admin_.stale() && adopted_.empty())) return catalog;
-  const auto told = admin_.register_sensors(dataset.name, specs, 0, &dataset);
+  const Result<> told = gateway::register_marks(admin_, dataset, specs);
   if (!told) log_event(Level::warning, "admission_delayed", {{"why", told.error().message}});
   return admin_.cached();
 }

@@ -3,11 +3,17 @@
 
 #include <optional>
 
+#include "directory/registration.h"
 #include "formats/c37/config.h"
 
 namespace freezeframe::devices {
 
-constexpr std::string_view config_tag = "cfg_digest";
+using directory::config_tag;
+
+// The count wraps. It is negative for a PMU that has begun to count afresh.
+inline int changes_between(std::uint16_t former_count, std::uint16_t count) {
+  return static_cast<std::int16_t>(count - former_count);
+}
 
 // Of one PMU's part of a configuration.
 struct ConfigMark {
@@ -15,7 +21,7 @@ struct ConfigMark {
 
   // Two counted changes may have been from one scale to another, and back.
   bool vouches_for(const ConfigMark& earlier) const {
-    return digest == earlier.digest && change_count - earlier.change_count <= 1;
+    return digest == earlier.digest && changes_between(earlier.change_count, change_count) <= 1;
   }
 
   std::uint64_t digest = 0;

@@ -1,6 +1,7 @@
 #include "devices/config_tags.h"
 
 #include "client/lookalikes.h"
+#include "client/sensor_marks.h"
 #include "devices/timing.h"
 #include "formats/recording.h"
 #include "reader/choice.h"
@@ -59,17 +60,31 @@ std::vector<ConfigTags::Seen> ConfigTags::survey() {
         if (routes[place]->state == Route::State::admitted)
           seen.sensors[routes[place]->sensor] = {device->configs.present[place], unchecked_max};
       }
+      keep_unjudged(*device, seen);
       const auto told = told_.find(seen.label);
       if (told != told_.end() && told->second == seen.sensors) continue;
       seen.configs = device->configs;
-      // The other of a pair may go on reading by the old scale until it next asks.
-      seen.misread_until = settings_.standby
-                               ? now + device->settings.asks_every + timing::last_config_wait
-                               : state.router.retimed(device->configs.first_read_at);
+      seen.misread_until = settings_.standby ? now + device->other_may_misread_for()
+                                             : state.router.retimed(device->configs.first_read_at);
       all.push_back(std::move(seen));
     }
   });
   return all;
+}
+
+// A sensor may be left with no change of its device, since it is retired or the device has another
+// name. It keeps its tag until a later configuration has judged its last values.
+void ConfigTags::keep_unjudged(const Device& device, Seen& seen) {
+  const auto told = told_.find(seen.label);
+  if (told == told_.end()) return;
+  const std::uint64_t judgements = device.scales.judgements();
+  for (const auto& [id, tag] : told->second) {
+    if (seen.sensors.contains(id) || std::ranges::count(device.configs.present, tag.mark) == 0) {
+      left_at_.erase(id);
+    } else if (left_at_.try_emplace(id, judgements).first->second == judgements) {
+      seen.sensors.emplace(id, tag);
+    }
+  }
 }
 
 Result<> ConfigTags::bring_up_to_date() {
@@ -79,7 +94,10 @@ Result<> ConfigTags::bring_up_to_date() {
   const CatalogPtr catalog = admin_.cached();
   const Dataset& dataset = *TRY(catalog->dataset(settings_.dataset));
   std::multimap<std::string_view, SensorId> own;
-  for (const Sensor* sensor : SensorChooser(dataset, settings_, names_).own_sensors_from("")) {
+  const SensorChooser chooser(dataset, settings_, names_);
+  std::vector<const Sensor*> own_sensors = chooser.own_sensors_from("");
+  std::ranges::copy(chooser.own_retired_sensors(), std::back_inserter(own_sensors));
+  for (const Sensor* sensor : own_sensors) {
     const std::string_view origin = origin_of(sensor->tags);
     own.emplace(origin, sensor->id);
     own.emplace(split_label(origin).first, sensor->id);
@@ -92,7 +110,7 @@ Result<> ConfigTags::bring_up_to_date() {
   }
   const auto tell = [&](const Seen& device, SensorId id, const ConfigTag* value) -> Result<> {
     const Sensor* sensor = dataset.find(id);
-    if (sensor == nullptr || sensor->retired || !done.insert(id).second) return {};
+    if (sensor == nullptr || !done.insert(id).second) return {};
     SensorSpec spec{sensor->name, sensor->schema->channels, sensor->tags};
     TRY(judge(device, *sensor, spec.tags));
     set_config_tag(spec.tags, value);
@@ -111,7 +129,7 @@ Result<> ConfigTags::bring_up_to_date() {
         TRY(tell(device, each->second, nullptr));
     }
   }
-  if (!specs.empty()) TRY(admin_.register_sensors(dataset.name, specs, 0, &dataset));
+  TRY(gateway::register_marks(admin_, dataset, std::move(specs)));
   for (Seen& device : devices) told_[device.label] = std::move(device.sensors);
   return {};
 }
@@ -121,9 +139,11 @@ Result<> ConfigTags::bring_up_to_date() {
 Result<> ConfigTags::judge(const Seen& device, const Sensor& sensor, std::vector<Tag>& tags) {
   const std::optional<ConfigTag> tag = ConfigTag::parse(formats::tag_in(tags, config_tag));
   const auto told = told_.find(device.label);
-  if (!tag || (told != told_.end() && told->second.contains(sensor.id)) ||
-      any_vouches(device.configs.read_by, tag->mark) ||
-      (!device.sensors.contains(sensor.id) && any_vouches(device.configs.resumed, tag->mark)))
+  if (!tag || (told != told_.end() && told->second.contains(sensor.id))) return {};
+  const Device::Configs& configs = device.configs;
+  if ((any_vouches(configs.read_by, tag->mark) &&
+       (configs.unread.empty() || any_vouches(configs.unread, tag->mark))) ||
+      (!device.sensors.contains(sensor.id) && any_vouches(configs.resumed, tag->mark)))
     return {};
   const Instant last = TRY(last_stamp(sensor.id, device.misread_until));
   const DoubtedSpan span{last == beginning_of_time ? last : last - tag->unchecked_max,

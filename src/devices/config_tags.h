@@ -32,6 +32,7 @@ class ConfigTags {
   };
 
   std::vector<Seen> survey();
+  void keep_unjudged(const Device& device, Seen& seen);
   Result<> bring_up_to_date();
   Result<> judge(const Seen& device, const Sensor& sensor, std::vector<Tag>& tags);
   Result<Instant> last_stamp(SensorId sensor, Instant by);
@@ -45,6 +46,7 @@ class ConfigTags {
   // By device. A tag is written only when this changes, so that the two of a pair do not take
   // turns.
   std::map<std::string, std::map<SensorId, ConfigTag>> told_;
+  std::map<SensorId, std::uint64_t> left_at_;  // `ScaleWatch::judgements`, as its device left it.
   bool is_behind_ = false;
 };
 

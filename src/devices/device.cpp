@@ -54,7 +54,8 @@ Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration me
     : Heard(given.label(), router),
       settings(std::move(given)),
       link(settings, host, *this),
-      is_paired_(host.is_paired),
+      scales(host.is_paired),
+      host_(host),
       measuring_time_(measuring_time) {
   link.on_former_host = [this](const std::string& former) { change_sender(former); };
   link.on_frames_held = [this] { note_frame(); };
@@ -67,10 +68,16 @@ Device::Device(DeviceSettings given, LinkHost& host, Router& router, Duration me
     tell();
     return may;
   };
+  link.is_away = [this] { return is_away(); };
 }
 
 void Device::tick(Uptime now, Instant read_through) {
+  const auto is_admitted = [](const RoutePtr& each) {
+    return each->state == Route::State::admitted;
+  };
+  link.expect(lateness().in_force(), lateness().path, std::ranges::any_of(routes_, is_admitted));
   link.tick(now);
+  if (now - timing::first_frame_awaited - 2 * period() > unjudged_since_) judge_unread_config();
   note_read(read_through, period(), link.is_disconnected());
 }
 
@@ -117,10 +124,17 @@ PmuFacts Device::describe(std::size_t place) const {
 
 // A configuration that no frame follows makes no sensor.
 void Device::on_config(const c37::ConfigPtr& changed) {
+  judge_unread_config();
+  unjudged_since_ = steady_now();
   if (config && config->data_rate != changed->data_rate) missing.restart();
   order_.on_break();
   config = changed;
   routed_ = false;
+}
+
+// It learns of the change when it next asks, and may be killed first.
+Duration Device::other_may_misread_for() const {
+  return host_.is_paired ? link.recheck_period() + timing::last_config_wait : 0s;
 }
 
 // If its CFG-3 gives other values than its CFG-2, any that were read by the latter were wrong.
@@ -129,8 +143,7 @@ void Device::doubt_config2(Instant until) {
   const bool had_config3 = routed_config_ ? routed_config_->kind == c37::FrameKind::config3
                                           : link.last_run_had_config3();
   if (had_config3 || !second || !retells(*second, *config)) return;
-  // The other of a pair may go on reading by the old scale until it next asks, and be killed first.
-  if (is_paired_) until += settings.asks_every + timing::last_config_wait;
+  until += other_may_misread_for();
   for (std::size_t place = 0; place < config->pmus.size(); ++place) {
     if (give_same_values(config->pmus[place], second->pmus[place])) continue;
     misread_spans.push_back(
@@ -138,23 +151,29 @@ void Device::doubt_config2(Instant until) {
   }
 }
 
-// A later gateway may get only the CFG-2, so that is the one to name if it gives the same values.
 void Device::note_marks(Instant arrival) {
   if (const c37::ConfigPtr& former = scales.config(); former && configs.read_by.empty()) {
     for (std::size_t place = 0; place < former->pmus.size(); ++place)
       configs.resumed.insert(ConfigMark::of(*former, place));
   }
   configs.first_read_at = std::min(configs.first_read_at, arrival);
-  configs.present.clear();
+  configs.present = marks_of_config(configs.read_by);
+}
+
+// A later gateway may get only the CFG-2, so that is the one to name if it gives the same values.
+// `all` gets the marks of both kinds of frame.
+std::vector<ConfigMark> Device::marks_of_config(std::set<ConfigMark>& all) const {
+  std::vector<ConfigMark> marks;
   const c37::ConfigPtr second = link.retold_config();
   const bool is_retold = second && retells(*second, *config);
   for (std::size_t place = 0; place < config->pmus.size(); ++place) {
-    ConfigMark& mark = configs.present.emplace_back(ConfigMark::of(*config, place));
-    configs.read_by.insert(mark);
+    ConfigMark& mark = marks.emplace_back(ConfigMark::of(*config, place));
+    all.insert(mark);
     if (!is_retold || !give_same_values(config->pmus[place], second->pmus[place])) continue;
     mark = ConfigMark::of(*second, place);
-    configs.read_by.insert(mark);
+    all.insert(mark);
   }
+  return marks;
 }
 
 std::chrono::seconds Device::unchecked_max() {
@@ -197,7 +216,7 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
                           const std::vector<bool>& left_out) {
   if (!std::exchange(routed_, true)) {
     doubt_config2(router_.retimed(read_arrival));
-    doubt_former_config(frame);
+    doubt_former_config(&frame);
     note_marks(read_arrival);
     find_routes();
   }
@@ -227,7 +246,7 @@ void Device::on_some_data(const c37::Frame& frame, Instant read_arrival,
   link.note_announcement(scales.is_announcing());
   // The seal cannot pass its later frames before this one is `lateness` old. So they may go unread
   // until then, and still count as offered. A clock that is tracked needs every arrival.
-  link.allow_rest(locked ? gathering_ : 0s, read_arrival - delay + lateness_ - gathering_);
+  link.allow_rest(locked ? gathering_ : 0s, read_arrival - delay + planned_lateness_ - gathering_);
   // A sender may hold a frame back until the last is read, and frames in one read share an arrival.
   if (std::max<Duration>(config->period(), locked && !measuring_ ? gathering_ : 0s) <
       2 * Source::gathering_max)
@@ -257,18 +276,30 @@ void Device::on_confirmed(Instant arrival) {
   if (link.awaits_an_answer()) judgements_at_parting_ = scales.judgements();
 }
 
-// `frame` is the first that is read by the present configuration.
-void Device::doubt_former_config(const c37::Frame& frame) {
+// `frame` is the first that is read by the present configuration, or null.
+void Device::doubt_former_config(const c37::Frame* frame) {
+  if (std::exchange(unjudged_since_, never) == never) return;
   const c37::ConfigPtr& former = scales.config();
   const c37::ConfigPtr second = link.retold_config();
   if (!former || (second && *second == *former)) return;
-  doubt_unconfirmed(scales.misread_before(*config, frame), "its configuration changed unannounced");
+  const Instant now = router_.retimed(host_.clock.now());
+  DoubtedSpan span = scales.unconfirmed().value_or(
+      DoubtedSpan{std::min(scales.confirmed_at(), now) - lateness().in_force(), now});
+  if (host_.is_paired) span.to = std::max(span.to, now) + other_may_misread_for();
+  doubt(scales.misread_before(*config, frame), span, "its configuration changed unannounced");
 }
 
-void Device::doubt_unconfirmed(const std::vector<std::size_t>& places, std::string_view why) {
+// The device may have been silenced for the change, and may undo it before it sends again.
+void Device::judge_unread_config() {
+  if (unjudged_since_ == never) return;
+  doubt_former_config(nullptr);
+  scales.note_judged();
+  if (configs.read_by.empty() && configs.unread.empty()) marks_of_config(configs.unread);
+}
+
+void Device::doubt(const std::vector<std::size_t>& places, DoubtedSpan span, std::string_view why) {
   if (places.empty()) return;
   const c37::ConfigPtr& former = scales.config();
-  const DoubtedSpan span = scales.unconfirmed().value_or(DoubtedSpan());
   const bool has_routes = former == routed_config_ && !routes_.empty();
   for (const std::size_t place : places) {
     misread_spans.push_back({has_routes
@@ -287,8 +318,8 @@ void Device::doubt_unconfirmed(const std::vector<std::size_t>& places, std::stri
 Pace Device::take_pace(Duration default_lateness) {
   usual_delay_ = std::exchange(least_delay_, Duration::max());
   Pace pace{.delay = usual_delay_, .lateness = class_lateness};
-  if (own_lateness())
-    pace.lateness = std::min(*own_lateness(), class_lateness.value_or(default_lateness));
+  if (const std::optional<Duration> own = lateness().own)
+    pace.lateness = std::min(*own, class_lateness.value_or(default_lateness));
   if (usual_delay_ == Duration::max()) usual_delay_ = 0s;
   bool steady = !measuring_ && settings.clock == ClockKind::trusted;
   for (const RoutePtr& route : routes_) {
@@ -302,7 +333,7 @@ Pace Device::take_pace(Duration default_lateness) {
 
 void Device::gather_for(Duration span, Duration lateness) {
   gathering_ = span;
-  lateness_ = lateness;
+  planned_lateness_ = lateness;
 }
 
 void Device::change_settings(DeviceSettings changed) {
@@ -335,10 +366,13 @@ void Device::ask_last() {
 // A device that is not checked as it runs would have its whole connection in doubt, at each stop.
 void Device::part(bool for_good) {
   link.close();
+  judge_unread_config();
   const bool is_judged_here =
       settings.address ? link.is_rechecked() && (for_good || frames > 0) : for_good;
-  if (parting_ != Parting::no && !has_last_answer() && is_judged_here)
-    doubt_unconfirmed(scales.left_unconfirmed(), "it gave no last configuration");
+  if (parting_ != Parting::no && !has_last_answer() && is_judged_here) {
+    doubt(scales.left_unconfirmed(), scales.unconfirmed().value_or(DoubtedSpan()),
+          "it gave no last configuration");
+  }
   parting_ = Parting::no;
 }
 

@@ -17,6 +17,7 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
     std::vector<ConfigMark> present;  // One for each route.
     std::set<ConfigMark> read_by;     // Since it was last listed, in either kind of frame.
     std::set<ConfigMark> resumed;     // The last before that, if it is known.
+    std::set<ConfigMark> unread;      // One that came before any was read by, in either kind.
     Instant first_read_at = end_of_time;
   };
 
@@ -65,6 +66,9 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   // For its `ConfigTag`. It grows well before values have gone unchecked for so long.
   std::chrono::seconds unchecked_max();
 
+  // Once this gateway has seen a change, the other of a pair may read by the old scale for so long.
+  Duration other_may_misread_for() const;
+
   // What that PMU would be under other settings.
   PmuFacts facts_with(DeviceSettings other, std::size_t place) {
     std::swap(settings, other);
@@ -96,26 +100,29 @@ class Device : public Heard, public c37::StreamDecoder::Listener {
   SensorSpec spec_of(const c37::StreamConfig& told, std::size_t place) const;
   PmuFacts describe(std::size_t place) const;
   void doubt_config2(Instant until);
-  void doubt_former_config(const c37::Frame& frame);
-  void doubt_unconfirmed(const std::vector<std::size_t>& places, std::string_view why);
+  void doubt_former_config(const c37::Frame* frame);
+  void judge_unread_config();
+  void doubt(const std::vector<std::size_t>& places, DoubtedSpan span, std::string_view why);
+  std::vector<ConfigMark> marks_of_config(std::set<ConfigMark>& all) const;
   void note_marks(Instant arrival);
   void follow_order(std::optional<std::uint64_t> report, SensorTime time);
   Duration period() const { return config ? config->period() : 0s; }
   void find_routes();
   void leave_routes();
 
-  const bool is_paired_;
+  const LinkHost& host_;
   FrameOrder order_;
   Parting parting_ = Parting::no;
   std::uint64_t judgements_at_parting_ = 0;
-  bool routed_ = false;           // Its routes are those of `config`.
-  c37::ConfigPtr routed_config_;  // The last that they were of.
+  bool routed_ = false;            // Its routes are those of `config`.
+  Uptime unjudged_since_ = never;  // `config` came then, and has yet to be compared with the last.
+  c37::ConfigPtr routed_config_;   // The last that they were of.
   std::chrono::seconds unchecked_max_{};
   Duration measuring_time_;
   Duration least_delay_ = Duration::max();  // Since the last `take_pace`.
   Duration usual_delay_{};                  // Before that.
   Duration gathering_{};
-  Duration lateness_{};
+  Duration planned_lateness_{};
 };
 
 }  // namespace freezeframe::devices

@@ -63,21 +63,31 @@ bool DoubtedValues::awaits_a_sensor(const PmuFacts& pmu) {
   });
 }
 
+// The PMU may have changed sensors within the span, as at a reload that renames it.
+void DoubtedValues::find_sensors(const Dataset& dataset, const SensorChooser& chooser) {
+  for (Pending& each : std::exchange(pending_, {})) {
+    const bool needs_them =
+        (!each.sensor || each.life != dataset.life) && !each.misread.pmu.spec.channels.empty();
+    const auto found = needs_them ? chooser.all_sensors_of(each.misread.pmu) : std::set<SensorId>();
+    for (const SensorId sensor : found) pending_.push_back({each.misread, sensor, dataset.life});
+    changed_ = changed_ || !found.empty();
+    if (found.empty()) pending_.push_back(std::move(each));
+  }
+}
+
 std::vector<SensorSpec> DoubtedValues::lacking_in(const Dataset& dataset, bool is_latest,
                                                   const SensorChooser& chooser) {
   std::map<SensorId, SensorSpec> specs;
   const std::lock_guard lock(mutex_);
-  const auto is_done = [&](Pending& each) {
+  find_sensors(dataset, chooser);
+  const auto is_done = [&](const Pending& each) {
     if (!each.sensor || each.life != dataset.life) {
-      if (each.misread.pmu.spec.channels.empty()) return is_latest;  // Only its id was known.
-      const Sensor* found = chooser.sensor_of(each.misread.pmu);
-      if (found == nullptr) return is_latest && !awaits_a_sensor(each.misread.pmu);
-      each = {each.misread, found->id, dataset.life};
-      changed_ = true;
+      const bool was_known_by_id = each.misread.pmu.spec.channels.empty();
+      return is_latest && (was_known_by_id || !awaits_a_sensor(each.misread.pmu));
     }
     const Sensor* sensor = dataset.find(*each.sensor);
     if (sensor == nullptr) return false;
-    if (sensor->retired || doubts_all_of(sensor->tags, each.misread.span)) return true;
+    if (doubts_all_of(sensor->tags, each.misread.span)) return true;
     const SensorSpec as_it_is{sensor->name, sensor->schema->channels, sensor->tags};
     add_doubt(specs.try_emplace(sensor->id, as_it_is).first->second.tags, each.misread.span);
     return false;

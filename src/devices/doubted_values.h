@@ -38,6 +38,7 @@ class DoubtedValues {
 
   void collect();
   void note_collected_kept();
+  void find_sensors(const Dataset& dataset, const SensorChooser& chooser);
   bool awaits_a_sensor(const PmuFacts& pmu);
 
   Feed& feed_;

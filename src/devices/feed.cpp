@@ -113,8 +113,14 @@ bool Feed::has_kept_doubts() {
 }
 
 // P10. Records that have waited for their sensor take many turns to offer, and may still be saved.
-Instant Feed::offered_through() const {
-  const Instant waiting_from = state_.router.waiting_from();
+// So may frames that wait for their device to say how it is configured.
+Instant Feed::offered_through() {
+  Instant waiting_from = state_.router.waiting_from();
+  std::erase_if(host_.holding, [&](const Link* link) {
+    const Instant from = closed_ ? end_of_time : link->awaiting_answer_from();
+    waiting_from = std::min(waiting_from, host_.clock.retimed(from));
+    return from == end_of_time;
+  });
   if (waiting_from == end_of_time) return host_.clock.retimed(offered_through_);
   const Instant read = offered_through_ != beginning_of_time ? offered_through_ : polled_from_;
   return std::min(waiting_from - 1ns, host_.clock.retimed(read));

@@ -78,7 +78,7 @@ class Feed : public gateway::ClockedSource {
  private:
   Feed(std::unique_ptr<runtime::Poller> poller, Limits limits);
 
-  Instant offered_through() const;
+  Instant offered_through();
   void await_last_configs(const std::vector<DeviceSettings>& staying);
   void read_through(Instant arrival);
   bool sweep(const Intake* intake);

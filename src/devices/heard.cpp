@@ -25,9 +25,8 @@ bool is_same(const SensorSpec& one, const SensorSpec& other) {
 Heard::Heard(std::string name, Router& router)
     : number(numbered++), label(std::move(name)), router_(router) {}
 
-void Heard::set_lateness(std::optional<Duration> own, Duration path) {
-  own_lateness_ = own;
-  path_ = path;
+void Heard::set_lateness(const Lateness& lateness) {
+  lateness_ = lateness;
   tell();
 }
 
@@ -35,7 +34,7 @@ Absence::Limits Heard::limits_for(Duration period) const {
   const Duration usual = std::max(timing::give_up_after, timing::give_up_after_periods * period);
   // No setting makes a device away between two of its reports.
   const Duration silence = std::max(waits().give_up_after.value_or(usual), period * 3 / 2);
-  return {period > 0s ? silence : Duration::max(), path_};
+  return {period > 0s ? silence : Duration::max(), lateness_.path, lateness_.in_force() + period};
 }
 
 void Heard::note_read(Instant through, Duration period, bool is_disconnected) {
@@ -45,7 +44,8 @@ void Heard::note_read(Instant through, Duration period, bool is_disconnected) {
 }
 
 void Heard::tell() {
-  const Expectation expectation{is_away() ? 0s : own_lateness_, in_order_from_};
+  const Expectation expectation{is_away() ? 0s : lateness_.own,
+                                lateness_.is_the_operators ? std::nullopt : in_order_from_};
   for (const RoutePtr& route : routes_) router_.tell(*route, expectation);
   if (std::exchange(was_away_, is_away()) != is_away())
     log_event(Level::info, is_away() ? "device_away" : "device_awaited", {{"device", label}});

@@ -23,12 +23,20 @@ class Heard {
 
   virtual const Waits& waits() const = 0;
 
-  // It reports only changes, and is on the station's own network.
+  // It reports only changes, so nothing shows how long the next will take.
   virtual bool is_relay() const { return false; }
 
-  // `own` is empty if it has that of its class. `path` is as in `Absence::Limits`.
-  void set_lateness(std::optional<Duration> own, Duration path);
-  std::optional<Duration> own_lateness() const { return own_lateness_; }
+  struct Lateness {
+    std::optional<Duration> own;  // Empty if it has that of its class.
+    Duration of_class{};
+    bool is_the_operators = false;  // Then no frame that comes within it is ever given up.
+    Duration path{};                // As in `Absence::Limits`.
+
+    Duration in_force() const { return std::min(own.value_or(of_class), of_class); }
+  };
+
+  void set_lateness(const Lateness& lateness);
+  const Lateness& lateness() const { return lateness_; }
   bool is_away() const { return absence_.is_away(); }
 
   bool measured() const { return !measuring_; }
@@ -64,8 +72,7 @@ class Heard {
   bool measuring_ = true;
 
  private:
-  std::optional<Duration> own_lateness_;
-  Duration path_{};
+  Lateness lateness_;
   bool was_away_ = false;  // As last logged.
 };
 

@@ -109,8 +109,6 @@ void LatenessFit::look(const Dataset& dataset, const Coming& coming) {
     if (path.is_steady && (2 * lately <= path.need || (path.recent + lately) / 2 > path.need))
       path.need = std::min(lately, path.advised);
     if (path.given) path.need = *path.given;
-    if (path.recent <= dataset.lateness)
-      path.slowest_change = std::max(path.slowest_change, path.recent);
   }
   quickened_.clear();
   for (const auto& [path, route] : routes) {
@@ -152,13 +150,17 @@ Duration LatenessFit::least_need(const Dataset& dataset) const {
 }
 
 // None is beneath a lateness that an operator has set, and none goes by a clock that may be wrong.
-std::optional<Duration> LatenessFit::own_lateness(const Path& path, const Dataset& dataset) {
-  if (path.given || path.sensor_class != default_class || dataset.lateness_pinned)
-    return path.given;
-  if (!path.is_locked) return std::nullopt;
-  if (path.is_relay) return std::max(timing::relay_lateness, 2 * path.slowest_change);
-  if (!path.is_steady) return std::nullopt;
-  return std::max(path.need, advised_for(path.recent));
+// A relay's trip cannot be sent again, so it has all that its class allows.
+Heard::Lateness LatenessFit::lateness_of_device(const Path& path, const Dataset& dataset) {
+  const bool class_is_set = path.sensor_class != default_class || dataset.lateness_pinned;
+  Heard::Lateness lateness{.own = path.given,
+                           .of_class = lateness_of(dataset, path.sensor_class),
+                           .is_the_operators = path.given || class_is_set,
+                           .path = std::min(path.need, path.advised)};
+  if (class_is_set) lateness.path = std::min(lateness.path, lateness.of_class);
+  if (!lateness.is_the_operators && path.is_locked && path.is_steady && !path.is_relay)
+    lateness.own = std::max(path.need, advised_for(path.recent));
+  return lateness;
 }
 
 void LatenessFit::report(const Dataset& dataset) {
@@ -166,8 +168,7 @@ void LatenessFit::report(const Dataset& dataset) {
     std::string too_slow;
     std::string delays_others;
     std::optional<Duration> class_lateness;
-    std::optional<Duration> own_lateness;
-    Duration path{};
+    Heard::Lateness lateness;
   };
   std::map<std::uint64_t, Findings> all;
   const Duration least = least_need(dataset);
@@ -177,9 +178,7 @@ void LatenessFit::report(const Dataset& dataset) {
     const Duration lateness = lateness_of(dataset, path.sensor_class);
     Findings& findings = all[number];
     if (!is_default) findings.class_lateness = lateness;
-    findings.own_lateness = own_lateness(path, dataset);
-    findings.path = std::min(path.need, path.advised);
-    if (!is_default || dataset.lateness_pinned) findings.path = std::min(findings.path, lateness);
+    findings.lateness = lateness_of_device(path, dataset);
     if (path.is_wild) continue;
     const Duration delay = path.need < path.advised ? path.recent : path.greatest;
     if (path.given && path.greatest > *path.given) {
@@ -216,7 +215,7 @@ void LatenessFit::report(const Dataset& dataset) {
       device->too_slow = std::move(findings.too_slow);
       device->delays_others = std::move(findings.delays_others);
       device->class_lateness = findings.class_lateness;
-      device->set_lateness(findings.own_lateness, findings.path);
+      device->set_lateness(findings.lateness);
     }
   });
 }
@@ -250,7 +249,9 @@ Uptime LatenessFit::restate() {
   const CatalogPtr catalog = admin_.cached();
   const Dataset* dataset = catalog->find(settings_.dataset);
   const Uptime since = std::exchange(needed_less_since_, never);
-  if (dataset == nullptr || dataset->lateness_pinned || admin_.stale()) return never;
+  // A stop ends every stream, which says nothing of what the next run or the other of a pair needs.
+  if (dataset == nullptr || dataset->lateness_pinned || admin_.stale() || feed_.is_closing())
+    return never;
   Duration need{};
   for (const auto& [number, path] : paths_) {
     if (path.sets_lateness()) need = std::max(need, path.need);
@@ -261,7 +262,10 @@ Uptime LatenessFit::restate() {
   if (need < listed) {
     // Each start measures a little differently, which is not worth a term in every group.
     if (need > listed * 3 / 4) return never;
-    needed_less_since_ = std::min(since, steady_now());
+    // A need that has fallen much further must last in its turn.
+    const bool goes_on = since != never && need >= needed_then_ * 3 / 4;
+    needed_less_since_ = goes_on ? since : steady_now();
+    if (!goes_on) needed_then_ = need;
     const Uptime soonest = needed_less_since_ + timing::lower_lateness_after;
     if (steady_now() < soonest) return soonest;
     if (awaits_a_device_ && steady_now() < needed_less_since_ + timing::unheard_device_awaited)

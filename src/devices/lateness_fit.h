@@ -46,7 +46,6 @@ class LatenessFit {
     bool was_called_slow = false;
     bool is_relay = false;
     bool is_locked = false;
-    Duration slowest_change{};      // Of a relay, among those that its class would have taken.
     std::optional<Duration> given;  // By the operator.
 
     bool sets_lateness() const { return sensor_class == default_class && !is_wild; }
@@ -54,7 +53,7 @@ class LatenessFit {
 
   void look(const Dataset& dataset, const Coming& coming);
   void take(Path& path, const Measurement& measurement, const Dataset& dataset) const;
-  static std::optional<Duration> own_lateness(const Path& path, const Dataset& dataset);
+  static Heard::Lateness lateness_of_device(const Path& path, const Dataset& dataset);
   void report(const Dataset& dataset);
   Duration least_need(const Dataset& dataset) const;
 
@@ -67,6 +66,7 @@ class LatenessFit {
   bool awaits_a_device_ = false;
   std::optional<Duration> stated_;
   Uptime needed_less_since_ = never;
+  Duration needed_then_{};
   Uptime on_time_from_ = long_ago;
 };
 

@@ -28,8 +28,9 @@ struct LinkHost {
   Instant undated_from = end_of_time;  // A link of this sweep keeps frames that came after this.
   Uptime sweep_began;                  // Of the one that is under way.
   Uptime hurried_at = long_ago;
-  bool is_paired = false;       // Another gateway hears the same devices.
-  std::vector<Link*> readable;  // A link adds itself, and its `read` is then to be called.
+  bool is_paired = false;         // Another gateway hears the same devices.
+  std::vector<Link*> readable;    // A link adds itself, and its `read` is then to be called.
+  std::set<const Link*> holding;  // Those whose frames may hold the seal: see `Link::expect`.
 
   // Links that are not watched meanwhile, with when each is to be `wake`d.
   using Rest = std::pair<Uptime, Link*>;
@@ -71,6 +72,18 @@ class Link {
 
   void read();
 
+  // For the listener: how long its frames may take, and how long they do, with room to spare.
+  // Frames that await a configuration hold the seal only if they have a sensor to go to.
+  void expect(Duration lateness, Duration path, bool has_sensors) {
+    lateness_ = lateness;
+    path_ = path;
+    has_sensors_ = has_sensors;
+  }
+
+  // When the first frame came that awaits the answer to a request, if that answer is still to be
+  // expected. Otherwise `end_of_time`.
+  Instant awaiting_answer_from() const;
+
   // For the listener. After this read, frames may gather in its TCP socket for `span`, if that
   // ends before `limit`.
   void allow_rest(Duration span, Instant limit) {
@@ -95,6 +108,9 @@ class Link {
   bool is_rechecked() const {
     return settings_.address && settings_.asks_every > 0s && decoder_->can_be_checked();
   }
+
+  // From one such request to the next, or from one configuration that comes unasked.
+  Duration recheck_period() const;
 
   // Asks for its configuration now. False if no answer is to be expected.
   bool recheck_now();
@@ -169,6 +185,7 @@ class Link {
   std::function<void()> on_frames_held;
   std::function<void(Absence::Break)> on_break;
   std::function<bool()> may_start;
+  std::function<bool()> is_away;
 
   // Whether its data comes by TCP; and whether it does, and there is no connection.
   bool is_a_stream() const { return settings_.address && !settings_.udp && !settings_.listen; }
@@ -207,6 +224,11 @@ class Link {
   bool is_from_sender(const SocketAddress& from) const;
   void ask_for_config(bool checks);
   void ask(Uptime now);
+  void ask_until_described(Uptime now, bool silent);
+  bool is_ready_to_start(Uptime now);
+  void start();
+  void note_unanswered(Uptime now);
+  Duration patience() const;
   void recheck_config(Uptime now);
   void send_recheck(Uptime now);
   void note_break(Uptime since);
@@ -281,7 +303,14 @@ class Link {
   bool heard_ = false;  // Data has come since the last tick.
   int check_requests_ = 0;
   bool asked_ = false;  // For the configuration, which has not come yet.
+  int unanswered_ = 0;  // Such requests in a row.
   bool started_ = false;
+  bool answers_when_stopped_ = false;
+  Uptime started_blindly_at_ = long_ago;
+  Uptime patient_from_ = long_ago;  // A silence before then is of the gateway's making.
+  Duration lateness_{};
+  Duration path_{};
+  bool has_sensors_ = false;
   Uptime quiet_since_;
   Uptime usable_at_;  // When data last came that had a configuration.
   Uptime connected_at_;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "runtime/clock.h"
 
@@ -17,10 +18,23 @@ class PacketStamps {
   Instant arrival_of(std::optional<Instant> stamp, Instant not_before, Instant now,
                      Duration wall_lead);
 
+  // For packets that follow each other closely, and are read in order. There a step shows as a jump
+  // of the stamps, so the arrival is the earliest that is not before the last packet's. A later one
+  // could give a sample the wrong second. Call `note_lead` first.
+  Instant arrival_in_stream(Instant stamp, Instant last, Instant not_before, Instant now);
+
+  void note_lead(Duration wall_lead, Instant now);
+
  private:
+  struct Step {
+    Duration lead_before{};
+    Instant seen_at;
+  };
+
+  void forget_steps_before(Instant not_before);
+
   std::optional<Duration> wall_lead_;
-  Duration lead_before_step_{};
-  Instant step_seen_at_ = beginning_of_time;
+  std::vector<Step> steps_;  // That a waiting packet may be from before. Oldest first.
 };
 
 }  // namespace freezeframe::devices

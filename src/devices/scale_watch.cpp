@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "devices/config_mark.h"
 #include "formats/c37/data.h"
 
 namespace freezeframe::devices {
@@ -16,10 +17,19 @@ bool is_up(const c37::Frame& frame, std::size_t offset) {
   return (c37::load_big<std::uint16_t>(&frame.body[offset]) & c37::stat::config_changing) != 0;
 }
 
+bool has_changed_twice(const c37::Pmu& former, const c37::Pmu& next) {
+  return changes_between(former.change_count, next.change_count) > 1;
+}
+
+bool is_same_pmu(const c37::Pmu& one, const c37::Pmu& other) {
+  return one.id == other.id && one.station == other.station;
+}
+
 // Two counted changes may have been from one scale to another, and back.
-bool may_be_read_otherwise(c37::Pmu former, const c37::Pmu& next) {
-  const int changes = next.change_count - std::exchange(former.change_count, next.change_count);
-  return former != next || changes > 1;
+bool may_be_read_otherwise(const c37::Pmu& former, c37::Pmu next) {
+  if (has_changed_twice(former, next)) return true;
+  next.change_count = former.change_count;
+  return former != next;
 }
 
 // Whether a channel that both lists have is read otherwise by one of them.
@@ -39,7 +49,7 @@ bool rescales_any(const std::vector<Channel>& former, const std::vector<Channel>
 bool may_have_changed_before_resizing(const c37::Pmu& former, const c37::Pmu& next) {
   const auto of_phasor = [](const auto& each) { return std::pair(each.scale, each.angle_offset); };
   const auto of_analog = [](const auto& each) { return std::pair(each.scale, each.offset); };
-  return next.change_count - former.change_count > 1 ||
+  return has_changed_twice(former, next) ||
          (former.float_phasors == next.float_phasors &&
           rescales_any(former.phasors, next.phasors, of_phasor)) ||
          (former.float_analogs == next.float_analogs &&
@@ -113,9 +123,14 @@ std::vector<std::size_t> ScaleWatch::left_unconfirmed() const {
   return places;
 }
 
+void ScaleWatch::note_judged() {
+  last_arrival_ = beginning_of_time;
+  ++judgements_;
+}
+
 std::vector<std::size_t> ScaleWatch::misread_before(const c37::StreamConfig& next,
-                                                    const c37::Frame& frame) const {
-  if (!unconfirmed() || retells(*config_, next)) return {};
+                                                    const c37::Frame* frame) const {
+  if ((!unconfirmed() && !is_shared_) || retells(*config_, next)) return {};
   // Frames of the same size would have been read place by place, whatever now lies there.
   const bool is_by_place = config_->data_size() == next.data_size();
   std::vector<std::size_t> places;
@@ -126,7 +141,7 @@ std::vector<std::size_t> ScaleWatch::misread_before(const c37::StreamConfig& nex
     };
     // If the PMU is no longer sent, nothing vouches for its last values.
     const auto vouches = [&](const c37::Pmu& pmu) {
-      if (pmu.id != former.id || pmu.station != former.station) return false;
+      if (!is_same_pmu(pmu, former)) return false;
       return pmu.data_size() == former.data_size() ? is_unchanged(pmu)
                                                    : !may_have_changed_before_resizing(former, pmu);
     };
@@ -136,8 +151,12 @@ std::vector<std::size_t> ScaleWatch::misread_before(const c37::StreamConfig& nex
     // In version 1, a bit that has been up from the start may tell of the change before.
     const Bit& bit = bits_[place];
     const bool was_announced = announces(bit) && (version_ > 1 || bit.seen_down);
-    const bool rises = is_by_place && bit.seen_down && !bit.up_since && is_up(frame, bit.offset);
-    if (has_changed && !was_announced && !rises) places.push_back(place);
+    const bool rises = is_by_place && frame != nullptr && bit.seen_down && !bit.up_since &&
+                       is_up(*frame, bit.offset);
+    const bool has_more_changes = std::ranges::any_of(next.pmus, [&](const c37::Pmu& pmu) {
+      return is_same_pmu(pmu, former) && has_changed_twice(former, pmu);
+    });
+    if (has_changed && (has_more_changes || (!was_announced && !rises))) places.push_back(place);
   }
   return places;
 }

@@ -4,7 +4,8 @@
 // for only between two equal configurations. If the next differs, the frames since the last are in
 // doubt, unless they show where the change was: by the PMU's STAT bit 10, or by its size. A silence
 // or a new connection does not show that, since the change may have come before it. Nor does
-// its size, if a channel that it keeps has another scale.
+// its size, if a channel that it keeps has another scale. And a bit or a size accounts for only one
+// change, so neither counts if the PMU has counted more.
 #pragma once
 
 #include "client/doubt_tag.h"
@@ -16,6 +17,9 @@ namespace c37 = formats::c37;
 
 class ScaleWatch {
  public:
+  // If `is_shared`, another gateway may have read frames that this one has not.
+  explicit ScaleWatch(bool is_shared = false) : is_shared_(is_shared) {}
+
   // Before anything else: an earlier run read frames in this span by `config`, and ended before
   // another configuration came.
   void resume(c37::ConfigPtr config, DoubtedSpan unconfirmed);
@@ -33,16 +37,21 @@ class ScaleWatch {
   // The span of the frames that were read by it since it last came, if there are any.
   std::optional<DoubtedSpan> unconfirmed() const;
 
+  Instant confirmed_at() const { return confirmed_at_; }
+
   // How often a configuration has vouched for the frames before it, or has put them in doubt.
   std::uint64_t judgements() const { return judgements_; }
 
   // No configuration will follow. Gives the places of the PMUs whose last values are unconfirmed.
   std::vector<std::size_t> left_unconfirmed() const;
 
-  // Call it before following the first frame that is read by `next`. Gives the places in `config`
-  // of the PMUs whose unconfirmed values may be wrong.
+  // Gives the places in `config` of the PMUs whose unconfirmed values may be wrong. `frame` is the
+  // first that is read by `next`, and has yet to be followed. It is null if none has come.
   std::vector<std::size_t> misread_before(const c37::StreamConfig& next,
-                                          const c37::Frame& frame) const;
+                                          const c37::Frame* frame) const;
+
+  // The frames so far have been judged by another configuration, which no frame has followed.
+  void note_judged();
 
   // Whether a PMU is announcing a change in the last frame.
   bool is_announcing() const { return is_announcing_; }
@@ -57,6 +66,7 @@ class ScaleWatch {
   void start(c37::ConfigPtr config);
   bool announces(const Bit& bit) const;
 
+  bool is_shared_;
   c37::ConfigPtr config_;
   std::vector<Bit> bits_;  // By PMU.
   std::uint8_t version_ = 0;

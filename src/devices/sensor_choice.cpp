@@ -118,6 +118,14 @@ std::vector<const Sensor*> SensorChooser::own_sensors_from(std::string_view sche
   return own;
 }
 
+std::vector<const Sensor*> SensorChooser::own_retired_sensors() const {
+  std::vector<const Sensor*> own;
+  for (const auto& [station, sensor] : retired_by_station_) {
+    if (is_own(*sensor)) own.push_back(sensor);
+  }
+  return own;
+}
+
 bool SensorChooser::has_former_name(const Sensor& sensor) const {
   return is_own(sensor) && tag_in(sensor.tags, gateway_tag) != gateway_;
 }
@@ -363,6 +371,21 @@ SensorChooser::Choice SensorChooser::find_by_either_frame(const PmuFacts& pmu,
 const Sensor* SensorChooser::sensor_of(const PmuFacts& pmu) const {
   const Choice choice = find_by_either_frame(pmu, {});
   return choice.foreign ? nullptr : choice.known;
+}
+
+std::set<SensorId> SensorChooser::all_sensors_of(const PmuFacts& pmu) const {
+  std::set<SensorId> all;
+  if (const Sensor* present = sensor_of(pmu)) all.insert(present->id);
+  const Installation& site = pmu.spec.installation;
+  for (const auto* sensors : {&by_station_, &retired_by_station_}) {
+    for (auto [each, end] = sensors->equal_range({site.station, site.device}); each != end;
+         ++each) {
+      const Sensor& sensor = *each->second;
+      if (match(pmu, sensor) >= Match::shared && continues(pmu.spec, sensor)) all.insert(sensor.id);
+    }
+  }
+  if (pmu.by_config2) all.merge(all_sensors_of({*pmu.by_config2, pmu.device, pmu.data_rate}));
+  return all;
 }
 
 SensorChooser::Choice SensorChooser::choose(const PmuFacts& pmu, bool regular, bool current,

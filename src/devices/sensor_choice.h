@@ -49,6 +49,8 @@ class SensorChooser {
   // Those of them that are not retired, and whose origins begin so.
   std::vector<const Sensor*> own_sensors_from(std::string_view scheme) const;
 
+  std::vector<const Sensor*> own_retired_sensors() const;
+
   // The labels of this gateway's devices that have a sensor whose scales only a CFG-3 gives.
   std::set<std::string> scaled_by_config3() const;
 
@@ -63,6 +65,9 @@ class SensorChooser {
 
   // The one that it is known to have, or null.
   const Sensor* sensor_of(const PmuFacts& pmu) const;
+
+  // That one, and any other that it has had as it is so described: under another name, or retired.
+  std::set<SensorId> all_sensors_of(const PmuFacts& pmu) const;
 
   // Reserves the sensor that it chooses. `others` have been seen to be another source's.
   Choice choose(const PmuFacts& pmu, bool regular, bool current,

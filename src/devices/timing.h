@@ -13,6 +13,9 @@ constexpr Duration give_up_after = 1s;
 constexpr int give_up_after_periods = 3;
 constexpr Duration give_up_after_min = 20ms;
 
+// A device that is told to start may wait for the next whole second.
+constexpr Duration start_delay_max = 1s;
+
 // A longer step between two reads is a pause of the gateway, in which the device may have sent.
 constexpr Duration silence_step_max = 50ms;
 
@@ -59,6 +62,10 @@ constexpr Duration compared_span = 1s;
 
 // The least that a sensor's tag allows for values that no configuration has followed.
 constexpr std::chrono::seconds unchecked_min = 1min;
+
+// A new configuration is judged with its first frame, whose STAT may show where the change was. If
+// none has come in this long, beyond two periods, it is judged without.
+constexpr Duration first_frame_awaited = 1s;
 
 // --- device_gateway.cpp
 
@@ -132,11 +139,6 @@ constexpr Duration stop_awaited = 5s;
 // The next run can then tell to within this long which frames no configuration had followed.
 constexpr Duration store_unconfirmed_every = 1min;
 
-// --- lateness_fit.cpp
-
-// A relay on the station's bus is heard within a few milliseconds, and a trip comes in a burst.
-constexpr Duration relay_lateness = 20ms;
-
 // --- link.cpp
 
 constexpr Duration ask_again_after = 500ms;
@@ -144,6 +146,14 @@ static_assert(silence_max > 2 * ask_again_after, "a device is asked again before
 constexpr Duration config_period = 1min;  // Of a device that sends unasked.
 constexpr Duration redial_after_min = 20ms;
 constexpr Duration redial_after_max = 1s;
+
+// To hang up loses the frames that are on their way, so a connection is kept through a silence as
+// long as its device's lateness, up to this.
+constexpr Duration stall_awaited_max = 1min;
+
+// Beyond a round trip, frames that await the answer to a request hold the seal for this long. That
+// is enough for a device that misses one request, or that ignores the check of its first frame.
+constexpr Duration answer_awaited = 2 * ask_again_after + 200ms;
 
 // How long a CFG-2 waits for a CFG-3: at the least; if one has been asked for, but the CFG-2 has a
 // scale for every channel; if it has not; and if the device is known to have scales that only a

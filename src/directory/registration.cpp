@@ -84,10 +84,25 @@ bool says_nothing_new(const SensorSpec& spec, const Sensor& sensor) {
          (!given.path_delay || given.path_delay == sensor.timing.path_delay);
 }
 
+// A gateway may learn only after a sensor was retired that its last values are in doubt.
+bool only_judges_values(const SensorSpec& spec, const Sensor& sensor) {
+  const auto other_tags = [](std::vector<Tag> tags) {
+    std::erase_if(tags,
+                  [](const Tag& tag) { return tag.key == doubt_tag || tag.key == config_tag; });
+    return tags;
+  };
+  std::vector<Tag> tags = spec.tags;
+  keep_doubts(tags, sensor.tags);
+  return !spec.tags.empty() && !std::ranges::is_permutation(tags, sensor.tags) &&
+         other_tags(tags) == other_tags(sensor.tags) && spec.timing == Timing{} &&
+         spec.installation == Installation{} && spec.recordings.empty() &&
+         spec.sensor_class.empty();
+}
+
 }  // namespace
 
 Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSpec& spec) {
-  if (sensor.retired) {
+  if (sensor.retired && !only_judges_values(spec, sensor)) {
     return fail(ErrorCode::invalid,
                 "sensor '{}' is retired; use `sensors --restore`, or rename it to free the name",
                 sensor.name);

@@ -5,6 +5,9 @@
 
 namespace freezeframe::directory {
 
+// The tag in which a gateway says by which configuration it has read a sensor's latest values.
+constexpr std::string_view config_tag = "cfg_digest";
+
 // What a sensor that exists becomes when it is registered again; or why it cannot be.
 Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSpec& spec);
 

@@ -197,6 +197,62 @@ def test_a_new_standby_marks_what_its_partner_may_yet_misread(trio: Cluster) -> 
     assert unmarked_values(trio, "V1.mag") <= {KILOVOLTS_132}
 
 
+def misread_some(cluster: Cluster, device: Silent) -> None:
+    device.scale = 4
+    eventually(lambda: VOLTS // 2 in map(magnitude, final_records(cluster, "--with-late")))
+
+
+def test_a_standby_that_sees_a_change_first_marks_what_its_partner_goes_on_to_misread(
+        trio: Cluster) -> None:
+    with Silent() as device:
+        text = 'slot = "pair"\nstandby = true\n' + entry(device, "1h")
+        writer, second = Gateway(trio, text, "first"), Gateway(trio, text, "second")
+        misread_some(trio, device)
+        report, until = device.report, time.monotonic() + 1
+        device.report = lambda number, link: (
+            report(number, link) if link == 0 or time.monotonic() > until else b"")
+        eventually(lambda: "values_in_doubt" in second.log())
+        device.pass_some(100)
+        writer.kill()
+        eventually(lambda: unmarked_values(trio) <= {VOLTS}, 20)
+
+
+@pytest.mark.parametrize("leaves", ["retired", "renamed"])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_sensor_that_is_left_before_the_change_is_seen_is_marked(trio: Cluster, leaves: str,
+                                                                   is_killed: bool) -> None:
+    with Silent() as device:
+        text = 'slot = "site"\n' + entry(device, "1h")
+        gateway = Gateway(trio, text)
+        misread_some(trio, device)
+        if leaves == "retired":
+            trio("sensors", "North", "--retire")
+            eventually(lambda: "sensor_retired" in gateway.log())
+        else:
+            text = text.replace(" }", ', name = "Other" }')
+            assert gateway.reload(text) == "reloaded"
+            eventually(lambda: "Other" in sensors(trio))
+        device.pass_some(50)
+        if is_killed:
+            gateway.kill()
+            Gateway(trio, text, "with-no-spool")
+        else:
+            device.hang_up = True
+        eventually(lambda: "in_doubt" in sensors(trio)["North"]["tags"], 30)
+    assert unmarked_values(trio) <= {VOLTS}
+    assert "in_doubt" in trio("range", "@1", "now", "--with-late", "--sensors", "North").stderr
+
+
+def test_a_configuration_that_no_frame_follows_marks_the_values_before_it(trio: Cluster) -> None:
+    with Silent() as device:
+        Gateway(trio, entry(device, "1h"))
+        misread_some(trio, device)
+        device.report = lambda *_: b""
+        device.hang_up = True
+        doubted(trio)
+    assert unmarked_values(trio) <= {VOLTS}
+
+
 def test_a_change_just_before_a_kill_is_marked_by_a_gateway_with_a_new_spool(trio: Cluster) -> None:
     with Silent() as device:
         gateway = Gateway(trio, 'slot = "site"\n' + entry(device, "1h"), "first")

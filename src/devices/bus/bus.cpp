@@ -97,6 +97,9 @@ bool Bus::read(const std::function<bool()>& must_stop) {
   if (taps_.empty()) return true;
   const Duration lead = clock_.setting().gateways_lead;
   const Duration wall_lead = clock_.wall_lead();
+  const Instant began = clock_.now();
+  for (Tap& tap : taps_) tap.stamps.note_lead(wall_lead, began);
+  const Instant not_before = read_through_ - timing::handover_max;
   while (Tap* const next = tap_with_oldest_block()) {
     Tap& tap = *next;
     Instant now = beginning_of_time;
@@ -106,8 +109,10 @@ bool Bus::read(const std::function<bool()>& must_stop) {
       if (frame.type != raw(tap.settings.protocol)) return;
       if (now == beginning_of_time) now = clock_.now();
       ++tap.frames;
-      // If the wall clock has stepped since, the arrival is still held to what is possible.
-      tap.last_arrival = std::clamp(stamp - wall_lead, read_through_ - timing::handover_max, now);
+      tap.last_arrival =
+          tap.settings.protocol == Protocol::sv
+              ? tap.stamps.arrival_in_stream(stamp, tap.last_arrival, not_before, now)
+              : tap.stamps.arrival_of(stamp, not_before, now, wall_lead);
       decoder_.take(frame, {tap.last_arrival, lead}, tap.port);
     };
     tap.ring->read_block(take);

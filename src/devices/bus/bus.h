@@ -8,6 +8,7 @@
 #include "devices/bus/packet_ring.h"
 #include "devices/heard.h"
 #include "devices/misread_span.h"
+#include "devices/packet_stamps.h"
 #include "devices/settings.h"
 #include "formats/iec61850/decoder.h"
 
@@ -32,6 +33,7 @@ struct Tap {
   RouteLosses losses;
   std::vector<RoutePtr> stand_ins;         // For publishers that are not heard, until they are.
   std::vector<MisreadSpan> misread_spans;  // Of its streams, until they are collected.
+  PacketStamps stamps;
   Instant last_arrival;
   std::uint64_t logged_damage = 0;
   Uptime log_damage_at = long_ago;

@@ -125,12 +125,7 @@ void UnheardPublishers::take(const Records& last, const Dataset& dataset, Feed::
     Tap& tap = state.bus.goose_tap();
     each.route = state.router.add_route({std::move(spec), tap.settings.label()}, tap.losses);
     tap.stand_ins.push_back(each.route);
-    const bool is_fitted =
-        !dataset.lateness_pinned && dataset.class_of(sensor.group) == default_class;
-    const std::optional<Duration> usual =
-        is_fitted ? std::optional(timing::relay_lateness) : std::nullopt;
-    state.router.tell(*each.route,
-                      {tap.settings.waits.lateness ? tap.settings.waits.lateness : usual});
+    state.router.tell(*each.route, {tap.settings.waits.lateness});
   }
 }
 

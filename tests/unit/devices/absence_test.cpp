@@ -72,6 +72,27 @@ TEST_F(Absences, ADeviceThatReconnectsIsAwaitedBeforeItIsAsked) {
   EXPECT_FALSE(absence.on_heard());
 }
 
+TEST_F(Absences, NoSilenceWithinTheLatenessIsOne) {
+  limits.lateness = 5s;
+  for (const bool is_disconnected : {false, true}) {
+    read_for(5s, is_disconnected);
+    EXPECT_FALSE(absence.is_away());
+    read_for(20ms, is_disconnected);
+    EXPECT_TRUE(absence.on_heard());
+  }
+}
+
+TEST_F(Absences, ADeviceThatIsToldToSendIsAwaitedUntilItsFramesCanHaveCome) {
+  limits.path = 2s;
+  for (const Duration down_for : {900ms, 3000ms}) {
+    absence.on_break(lost);
+    read_for(down_for, true);
+    ask();
+    read_for(limits.path + 1500ms);
+    EXPECT_FALSE(absence.on_heard());
+  }
+}
+
 TEST_F(Absences, OneThatAnswersAndSendsNothingHoldsReadersUpOnlyOnce) {
   read_for(3s);
   absence.on_break(idle);

@@ -35,7 +35,10 @@ struct Scales : testing::Test {
     for (int at = from; at <= to; ++at) watch.follow(config, frame_of(*config), second(at), delay);
   }
 
-  std::vector<std::size_t> misread() { return watch.misread_before(next, frame_of(next)); }
+  std::vector<std::size_t> misread() {
+    const c37::Frame first = frame_of(next);
+    return watch.misread_before(next, &first);
+  }
 
   ScaleWatch watch;
   c37::ConfigPtr config;
@@ -77,6 +80,44 @@ TEST_F(Scales, AnAnnouncementVouchesOnlyForItsOwnPmuAndOnlyForAMinute) {
   read(161, 170);
   EXPECT_FALSE(watch.is_announcing());
   EXPECT_THAT(misread(), ElementsAre(0, 1));
+}
+
+TEST_F(Scales, AnAnnouncementAccountsForOnlyOneChange) {
+  read(100, 102);
+  north_is_up = true;
+  read(103, 120);
+  next.pmus[0].phasors[0].scale = 10;
+  next.pmus[0].change_count = 1;
+  EXPECT_THAT(misread(), IsEmpty());
+  next.pmus[0].change_count = 2;
+  EXPECT_THAT(misread(), ElementsAre(0));
+  next.pmus[0].analogs.emplace_back();
+  EXPECT_THAT(misread(), ElementsAre(0));
+}
+
+TEST_F(Scales, TheCountOfChangesMayWrap) {
+  next.pmus[0].change_count = UINT16_MAX;
+  config = std::make_shared<const c37::StreamConfig>(next);
+  watch.confirm(config, second(100));
+  read(100, 105);
+  next.pmus[0].change_count = 1;
+  EXPECT_THAT(misread(), ElementsAre(0));
+}
+
+TEST_F(Scales, AConfigurationThatNoFrameFollowsJudgesThoseBeforeItOnce) {
+  read(100, 105);
+  next.pmus[1].phasors[0].scale = 10;
+  EXPECT_THAT(watch.misread_before(next, nullptr), ElementsAre(1));
+  watch.note_judged();
+  EXPECT_THAT(misread(), IsEmpty());
+}
+
+TEST_F(Scales, TheOtherOfAPairMayHaveReadFramesThatThisOneHasNot) {
+  watch = ScaleWatch(true);
+  read(100, 105);
+  watch.confirm(config, second(106));
+  next.pmus[0].phasors[0].scale = 10;
+  EXPECT_THAT(misread(), ElementsAre(0));
 }
 
 TEST_F(Scales, InVersionOneABitRisesAtItsChangeAndSaysNothingOfTheNext) {
@@ -140,7 +181,7 @@ TEST_F(Scales, TwoCountedChangesMayHaveGoneThereAndBack) {
 }
 
 TEST_F(Scales, TheLastFramesOfAnEarlierRunAreJudgedToo) {
-  watch = {};
+  watch = ScaleWatch();
   watch.resume(config, {second(40), second(60)});
   EXPECT_THAT(misread(), IsEmpty());
   next.pmus[0].phasors[0].scale = 10;
