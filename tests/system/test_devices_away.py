@@ -108,7 +108,8 @@ def test_a_device_that_is_told_to_send_again_has_no_late_frame(trio: Cluster, sc
     host = private_host()
     with contextlib.closing(Device(host, 4712, delay=0.8)) as device:
         trio("dataset", "set", "live", "--lateness", "5s")
-        gateway = Gateway(trio, f'devices = [{{ address = "{scheme}://{device.address}", cfg = 2 }}]')
+        address = f"{scheme}://{device.address}"
+        gateway = Gateway(trio, f'devices = [{{ address = "{address}", cfg = 2 }}]')
         wait_for_frames(device)
     eventually(lambda: "device_away" in gateway.log() and not is_held(trio))
     time.sleep(1)

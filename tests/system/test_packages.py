@@ -91,10 +91,11 @@ def test_the_manual_s_edit_gives_a_gateway_raw_sockets(tmp_path: Path) -> None:
     edit = tmp_path / "etc/freezeframe-gateway@bay.service.d/override.conf"
     edit.parent.mkdir(parents=True)
     edit.write_text((ROOT / "docs/substations.md").read_text().split("```ini\n")[1].split("```")[0])
+    env = {**os.environ, "SYSTEMD_LOG_LEVEL": "debug",
+           "SYSTEMD_UNIT_PATH": f"{tmp_path}/etc:{units}:"}
     settings = subprocess.run(
         ["systemd-analyze", "verify", "--man=no", "freezeframe-gateway@bay.service"],
-        capture_output=True, text=True, env={**os.environ, "SYSTEMD_LOG_LEVEL": "debug",
-                                             "SYSTEMD_UNIT_PATH": f"{tmp_path}/etc:{units}:"}).stdout
+        capture_output=True, text=True, env=env).stdout
     for key in "AmbientCapabilities", "CapabilityBoundingSet":
         assert re.search(rf"{key}: cap_net_raw$", settings, re.M), settings
 
