@@ -24,7 +24,7 @@ using Json = nlohmann::ordered_json;
 Json json_of(const std::vector<ExportedSensor>& sensors, const std::filesystem::path& folder,
              bool with_late) {
   Json report = Json::array();
-  for (const auto& [part, file, notes] : sensors) {
+  for (const auto& [part, file, notes, is_named_in_header] : sensors) {
     Json gaps = Json::array();
     for (const Gap& gap : part->gaps) {
       gaps.push_back({{"from", format_instant(gap.from)}, {"to", format_instant(gap.to)}});
@@ -42,7 +42,7 @@ Json json_of(const std::vector<ExportedSensor>& sensors, const std::filesystem::
 std::string text_of(const std::vector<ExportedSensor>& sensors,
                     const std::filesystem::path& folder) {
   std::string text;
-  for (const auto& [part, file, notes] : sensors) {
+  for (const auto& [part, file, notes, is_named_in_header] : sensors) {
     const std::string name = printable(part->sensor->name);
     text += file.empty() ? fmt::format("no file for {}\n", name)
                          : fmt::format("{}: {} samples of {}\n", (folder / file).string(),

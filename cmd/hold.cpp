@@ -21,16 +21,16 @@ struct Options {
 
 Json json_of(const EventHold& hold) {
   return {{"id", hold.id},
-          {"from", format_instant(hold.from)},
-          {"to", format_instant(hold.to)},
+          {"from", format_instant(hold.span_from())},
+          {"to", format_instant(hold.span_to())},
           {"why", hold.why}};
 }
 
 std::string table_of(const std::vector<EventHold>& holds) {
   Table table({"HOLD", "FROM", "TO", "WHY"});
   for (const EventHold& hold : holds) {
-    table.add({std::to_string(hold.id), format_instant(hold.from), format_instant(hold.to),
-               printable(hold.why)});
+    table.add({std::to_string(hold.id), format_instant(hold.span_from()),
+               format_instant(hold.span_to()), printable(hold.why)});
   }
   return table.take();
 }

@@ -39,7 +39,7 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
   for (const auto& [key, value] : trigger.filter.tags) tags[key] = value;
   // Those of a class that was down are logged after the others'.
   std::vector<EventHold> by_start = dataset.holds;
-  std::ranges::stable_sort(by_start, {}, &EventHold::from);
+  std::ranges::stable_sort(by_start, {}, &EventHold::span_from);
   std::vector<const Firing*> by_stamp;
   for (const Firing& firing : dataset.firings) {
     if (firing.trigger == trigger.id) by_stamp.push_back(&firing);
@@ -48,8 +48,9 @@ Json json_of(const Trigger& trigger, const Dataset& dataset) {
   Json holds = Json::array();
   for (const EventHold& hold : by_start) {
     if (hold.trigger != trigger.id) continue;
-    holds.push_back(
-        {{"id", hold.id}, {"from", format_instant(hold.from)}, {"to", format_instant(hold.to)}});
+    holds.push_back({{"id", hold.id},
+                     {"from", format_instant(hold.span_from())},
+                     {"to", format_instant(hold.span_to())}});
   }
   Json firings = Json::array();
   const FiringNames names(dataset);

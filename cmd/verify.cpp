@@ -41,7 +41,6 @@ Result<> run(Reading& reading, const CLI::App& app, BundleCheck check) {
   if (reading.notation() == Notation::csv || given("--dataset"))
     return fail(ErrorCode::usage, "--bundle takes neither --dataset nor --format csv");
   if (given("--class")) return fail(ErrorCode::usage, "a bundle names its own classes");
-  check.insists = std::ranges::count(app.parse_order(), app.get_option("--cluster")) > 0;
   check.wait = reading.options().wait;
   check.json = reading.notation() == Notation::json;
   return verify_bundle(check);

@@ -93,8 +93,13 @@ Result<> verify_bundle(const BundleCheck& check) {
   const Result<bundle::Verified> verified = bundle::verify_files(check.folder, key.get());
   if (!verified) return about_it(verified.error());
   const Result<std::uint64_t> stored = check_against_store(check, *verified);
-  if (!stored && (stored.error().code == ErrorCode::mismatch || check.insists))
-    return about_it(stored.error());
+  if (!stored && stored.error().code == ErrorCode::mismatch) return about_it(stored.error());
+  if (!stored && !check.cluster_file.empty()) {
+    return about_it({stored.error().code,
+                     stored.error().message +
+                         ". Its files are whole; to check only those, give no --cluster, and "
+                         "unset $FREEZEFRAME_CLUSTER"});
+  }
 
   const bundle::Head& head = verified->head;
   const std::string sum = sha256_of(bundle::print_manifest(verified->sums));

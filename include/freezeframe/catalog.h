@@ -189,7 +189,8 @@ struct SensorFilter {
   bool takes_all() const { return globs.empty() && tags.empty(); }
 };
 
-// Keeps the instants in [from, to] past retention.
+// Keeps the instants in [from, to] past retention. That is a little more than its span, since reads
+// of the span need the records around it.
 struct EventHold {
   std::uint32_t id = 0;
   Instant from;
@@ -199,6 +200,12 @@ struct EventHold {
   std::uint32_t firings = 0;  // and how many of its firings are logged for it.
   // A restore's hold also keeps the rollups from here up to `to`.
   std::optional<Instant> rollups_from;
+  Duration lead{};   // For derived channels, which look back a little.
+  Duration trail{};  // For a matrix, whose last report may be timed a little late.
+
+  // The span that was asked for, which is the one to show.
+  Instant span_from() const { return from + lead; }
+  Instant span_to() const { return to - trail; }
 };
 
 // Instants in (after, through] whose faults a trigger may not have found, or may not have held.

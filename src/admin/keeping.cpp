@@ -6,6 +6,7 @@
 #include "base/fail.h"
 #include "base/object_store.h"
 #include "directory/decide.h"
+#include "directory/hold_margins.h"
 #include "directory/placement.h"
 #include "group/unfetched.h"
 #include "history/upkeep/rollup_writer.h"
@@ -250,11 +251,14 @@ Result<> Admin::add_trigger(const AddTrigger& adding, std::span<const std::strin
 }
 
 Result<std::uint32_t> Admin::add_hold(const AddHold& hold) {
-  TRY(change(hold));
+  if (hold.to < hold.from) return fail(ErrorCode::usage, "the hold ends before it begins");
+  EventHold kept;
+  directory::set_span(kept, {hold.from, hold.to}, directory::hold_lead);
+  TRY(change(AddHold{hold.dataset, kept.from, kept.to, hold.why, kept.lead, kept.trail}));
   const CatalogPtr catalog = cached();
   std::uint32_t id = 0;
   for (const EventHold& each : TRY(catalog->dataset(hold.dataset))->holds) {
-    if (each.from == hold.from && each.to == hold.to && each.why == hold.why) id = each.id;
+    if (each.from == kept.from && each.to == kept.to && each.why == hold.why) id = each.id;
   }
   const Hold added{hold.from, hold.to};
   const storage::Spans gone = parts_in(added, TRY(await_keeping(hold.dataset, added)));

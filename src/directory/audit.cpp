@@ -224,8 +224,8 @@ class Auditor {
 
   void note(const EventHold& hold, bool added) {
     made_.subject = fmt::format("hold {}", hold.id);
-    const std::string text =
-        fmt::format("{} to {}: {}", show_.instant(hold.from), show_.instant(hold.to), hold.why);
+    const std::string text = fmt::format("{} to {}: {}", show_.instant(hold.span_from()),
+                                         show_.instant(hold.span_to()), hold.why);
     add("hold", added ? "" : text, added ? text : "");
   }
 

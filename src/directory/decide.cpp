@@ -7,6 +7,7 @@
 #include "base/object_store.h"
 #include "base/overloaded.h"
 #include "directory/health.h"
+#include "directory/hold_margins.h"
 #include "directory/labels.h"
 #include "directory/names.h"
 #include "directory/placement.h"
@@ -453,7 +454,15 @@ Result<Edits> edits_for(const Catalog& catalog, const AddHold& change) {
   if (head.holds.size() >= holds_max) {
     return fail(ErrorCode::invalid, "'{}' has {} holds, which is the limit", head.name, holds_max);
   }
-  head.holds.push_back({++head.holds_made, change.from, change.to, change.why});
+  if (std::min(change.lead, change.trail) < Duration() || change.lead > hold_lead ||
+      change.trail > hold_trail)
+    return fail(ErrorCode::invalid, "the hold's margins are out of range");
+  head.holds.push_back({.id = ++head.holds_made,
+                        .from = change.from,
+                        .to = change.to,
+                        .why = change.why,
+                        .lead = change.lead,
+                        .trail = change.trail});
   return with_new_settings(std::move(head));
 }
 

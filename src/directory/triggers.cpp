@@ -7,6 +7,7 @@
 
 #include "base/fail.h"
 #include "directory/decide.h"
+#include "directory/hold_margins.h"
 #include "directory/names.h"
 
 namespace freezeframe::directory {
@@ -26,7 +27,7 @@ constexpr Duration looks_back_max = std::chrono::days(366);
 Duration held_by(const Trigger& trigger, const DatasetHead& dataset) {
   Duration held{};
   for (const EventHold& hold : dataset.holds) {
-    if (hold.trigger == trigger.id) held += hold.to - hold.from;
+    if (hold.trigger == trigger.id) held += hold.span_to() - hold.span_from();
   }
   return held;
 }
@@ -53,13 +54,14 @@ Result<> check_trigger(const Trigger& trigger, const DatasetHead& dataset) {
 }
 
 // Makes or lengthens the hold for those firings, as far as there is room. Null if there is none.
-EventHold* hold_for(const Trigger& trigger, Instant first, Instant last, DatasetHead& head) {
+EventHold* hold_for(const Trigger& trigger, Instant first, const NoteFirings& note,
+                    DatasetHead& head) {
   const Duration room = std::max(trigger_held_max - held_by(trigger, head), Duration());
   // A span leaves out its start.
   const Instant from = first - std::max(trigger.before, Duration(1));
-  const Instant to = last + trigger.after;
+  const Instant to = note.burst.last + trigger.after;
   const auto met = std::find_if(head.holds.rbegin(), head.holds.rend(), [&](const EventHold& each) {
-    return each.trigger == trigger.id && each.to >= from && each.from <= to;
+    return each.trigger == trigger.id && each.span_to() >= from && each.span_from() <= to;
   });
   EventHold* hold = met != head.holds.rend() ? &*met : nullptr;
   if (hold == nullptr) {
@@ -67,11 +69,13 @@ EventHold* hold_for(const Trigger& trigger, Instant first, Instant last, Dataset
     hold = &head.holds.emplace_back(
         EventHold{++head.holds_made, from, from, "trigger " + trigger.name, trigger.id});
   }
-  const Duration earlier = hold->from - std::clamp(from, hold->from - room, hold->from);
-  const Duration later = std::clamp(to, hold->to, hold->to + room - earlier) - hold->to;
-  hold->from -= earlier;
-  hold->to += later;
-  if (earlier + later > Duration() || hold->firings == 0) ++head.settings_version;
+  const Hold kept{hold->from, hold->to};
+  Hold span{hold->span_from(), hold->span_to()};
+  const Duration earlier = span.from - std::clamp(from, span.from - room, span.from);
+  span = {span.from - earlier, std::clamp(to, span.to, span.to + room - earlier)};
+  const Duration looks_back = std::clamp(note.looks_back, Duration(), trigger_held_max);
+  set_span(*hold, span, std::max(hold->lead, lead_for(looks_back)));
+  if (kept != Hold{hold->from, hold->to} || hold->firings == 0) ++head.settings_version;
   return hold;
 }
 
@@ -96,8 +100,9 @@ std::vector<Firing> unlogged(std::vector<Firing> firings, Instant after, const T
 bool leaves_room(const Trigger& trigger, const DatasetHead& head) {
   DatasetHead doubled{.holds = head.holds};
   for (EventHold hold : head.holds) {
-    hold.from = std::max(hold.from, trigger.noted_through);
-    if (hold.trigger == trigger.id && hold.from < hold.to) doubled.holds.push_back(std::move(hold));
+    hold.from = std::max(hold.span_from(), trigger.noted_through) - hold.lead;
+    if (hold.trigger == trigger.id && hold.span_from() < hold.span_to())
+      doubled.holds.push_back(std::move(hold));
   }
   return !is_full(trigger, doubled);
 }
@@ -140,12 +145,14 @@ Result<Edits> progress_edits(DatasetHead head, std::span<const NoteFirings::Prog
 
 }  // namespace
 
-// The further second is for the last good value of an expression.
+// The further second is for the last good value of an expression, and for a hold's usual lead.
 Instant unchecked_from(const DatasetHead& dataset) {
   Instant from = end_of_time;
   for (const Trigger& each : dataset.triggers)
-    from = std::min(from, each.noted_through - std::max(each.before, each.looks_back) -
-                              std::chrono::seconds(1));
+    from = std::min(
+        from, each.noted_through -
+                  std::max(each.before + lead_for(each.looks_back) - hold_lead, each.looks_back) -
+                  std::chrono::seconds(1));
   return std::max(from, beginning_of_time);
 }
 
@@ -203,14 +210,15 @@ Result<Edits> trigger_edits(const Dataset& dataset, const NoteFirings& change) {
   const auto first = std::ranges::upper_bound(firings, noted, {}, &Firing::stamp);
   EventHold* hold =
       hold_for(*trigger, first != firings.end() ? std::clamp(first->stamp, noted, last) : noted,
-               last, put.head);
+               change, put.head);
   if (hold == nullptr || (is_ahead && !leaves_room(*trigger, put.head))) return Edits();
   for (const NoteFirings::Progress& each : change.progress) {
     for (const Hold& span : each.missed)
-      note_missed({std::max(span.from, hold->from), std::min(span.to, last)}, *trigger);
+      note_missed({std::max(span.from, hold->span_from()), std::min(span.to, last)}, *trigger);
   }
   for (Firing firing : fresh) {
-    if (firing.stamp <= hold->from || firing.stamp > hold->to || hold->firings == hold_firings_max)
+    if (firing.stamp <= hold->span_from() || firing.stamp > hold->span_to() ||
+        hold->firings == hold_firings_max)
       continue;
     ++hold->firings;
     firing.trigger = trigger->id;

@@ -22,7 +22,9 @@ constexpr std::size_t former_names_max = 100;
 // All that the manifest lists, but the CSV.
 Result<> write_rest(Written& written, Head head, const EVP_PKEY* key, Output& output) {
   const Excerpt& excerpt = written.excerpt;
-  written.sensors = TRY(write_comtrade(excerpt, head.line_frequency, comtrade_folder, output));
+  written.sensors = TRY(
+      write_comtrade(excerpt, head.line_frequency, comtrade_folder, output, head.names_sensors));
+  head.names_sensors = std::ranges::any_of(written.sensors, &ExportedSensor::is_named_in_header);
   TRY(output.add(catalogue_file, print_catalogue(excerpt)));
   TRY(output.add(gaps_file, print_gaps(excerpt, excerpt.gaps)));
   if (key != nullptr) {

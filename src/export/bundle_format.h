@@ -34,6 +34,8 @@ struct Head {
   EarlierStates earlier_states;
   // Its gaps go by the whole late log of the time when it was made, whatever its revision.
   bool gaps_as_of_0_8 = false;
+  // A `.hdr` names the sensor wherever its `.cfg` does not. It is left out if no file needs that.
+  bool names_sensors = true;
 };
 
 std::string print_head(const Head& head);

@@ -53,8 +53,13 @@ std::vector<std::string> notes_on_gaps(const Excerpt::Part& part,
   return notes;
 }
 
-Result<> write_sensor(double line_frequency, const std::string& stem, Output& output,
-                      ExportedSensor& sensor) {
+// Its first field is the station, which is the sensor's name only if no other is known.
+bool names_the_sensor(const std::string& cfg, const Sensor& sensor) {
+  return cfg.starts_with(sensor.name + ',') && sensor.name.find(',') == std::string::npos;
+}
+
+Result<> write_sensor(double line_frequency, const std::string& stem, bool names_sensors,
+                      Output& output, ExportedSensor& sensor) {
   const formats::Recording recording = TRY(sensor.part->load());
   sensor.notes = notes_on_gaps(*sensor.part, recording);
   if (sensor.part->size() == 0) return {};
@@ -64,8 +69,12 @@ Result<> write_sensor(double line_frequency, const std::string& stem, Output& ou
     return {};
   }
   std::ranges::copy(record->notes, std::back_inserter(sensor.notes));
-  if (!sensor.notes.empty())
-    TRY(output.add(stem + ".hdr", fmt::format("{}\r\n", fmt::join(sensor.notes, "\r\n"))));
+  std::vector<std::string> lines = sensor.notes;
+  const Sensor& source = *sensor.part->sensor;
+  sensor.is_named_in_header = names_sensors && !names_the_sensor(record->cfg, source);
+  if (sensor.is_named_in_header) lines.insert(lines.begin(), "sensor: " + source.name);
+  if (!lines.empty())
+    TRY(output.add(stem + ".hdr", fmt::format("{}\r\n", fmt::join(lines, "\r\n"))));
   // A reader starts from the .cfg, so that comes last.
   TRY(output.add(stem + ".dat", record->dat));
   sensor.file = stem + ".cfg";
@@ -75,13 +84,15 @@ Result<> write_sensor(double line_frequency, const std::string& stem, Output& ou
 }  // namespace
 
 Result<std::vector<ExportedSensor>> write_comtrade(const Excerpt& excerpt, double line_frequency,
-                                                   const std::string& prefix, Output& output) {
+                                                   const std::string& prefix, Output& output,
+                                                   bool names_sensors) {
   const std::vector<std::string> stems = stems_of(excerpt);
   std::vector<ExportedSensor> sensors(stems.size());
   std::vector<Result<>> outcomes(stems.size());
   formats::for_each_in_parallel(stems.size(), [&](std::size_t i) {
     sensors[i].part = &excerpt.parts[i];
-    outcomes[i] = write_sensor(line_frequency, prefix + stems[i], output, sensors[i]);
+    outcomes[i] =
+        write_sensor(line_frequency, prefix + stems[i], names_sensors, output, sensors[i]);
   });
   for (Result<>& outcome : outcomes) TRY(std::move(outcome));
   return sensors;

@@ -143,6 +143,8 @@ struct AddHold {
   Instant from;
   Instant to;
   std::string why;
+  Duration lead{};  // These two are as in an EventHold.
+  Duration trail{};
 };
 
 struct DropHold {
@@ -228,6 +230,7 @@ struct NoteFirings {
   // Likewise for the firings of the late records that were logged up to `logged`.
   std::uint32_t late_of = 0;
   Instant logged;
+  Duration looks_back{};  // As in a Trigger. The hold keeps enough before its span for that.
 };
 
 // No sensor is placed in it any more. The caller moves its sensors out.

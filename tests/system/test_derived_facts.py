@@ -147,7 +147,7 @@ def test_a_held_picture_keeps_its_value_or_is_refused(trio: Cluster) -> None:
     script = Script(trio)
     for sensor in "tap", "meter":
         last = script.save(sensor, 7)
-    trio("at", last, "--wait", "60s")  # So that the next has a later stamp.
+    trio("at", f"@{nanos(last) + SECOND // 2}", "--wait", "60s")  # Past what a hold also keeps.
     held = script.save("tap", 8)
     trio("hold", "add", held, held, "--why", "a fault")
     read = "at", held, "--sensors", "meter", "--json", "--wait", "60s", "--derive"

@@ -13,7 +13,7 @@ import pytest
 from comtrade import Record
 from harness import Cluster, Program, eventually, pause_process
 from served import Site
-from usage import EXPIRED, digests, now, record, save, shifted, sleep_until, verdict
+from usage import EXPIRED, digests, now, record, save, shifted, sleep_until, verdict, write
 
 START = 1_617_438_600  # 2021-04-03T08:30:00Z
 SPAN = ("2021-04-03T08:30:10Z", "2021-04-03T08:31:40Z")
@@ -129,8 +129,23 @@ def test_anyone_can_check_a_bundle(event: Cluster, freezeframe: Program, tmp_pat
             second / "SHA256SUMS.sig", second / "SHA256SUMS")
 
     event.down()
-    assert "not checked against the store" in event("verify", "--bundle", bundle).stdout
+    assert "not checked against the store" in freezeframe("verify", "--bundle", bundle).stdout
+    assert "Its files are whole" in event("verify", "--bundle", bundle, expect=5).stderr
     freezeframe("verify", "--bundle", bundle, "--cluster", event.file, expect=5)
+
+
+def test_each_record_names_its_sensor(trio: Cluster, tmp_path: Path) -> None:
+    names = [f"{'opcua,' * 20}/{point}" for point in ("breaker", "isolator")] + ["tagged", "plain"]
+    trio("sensors", "tagged", "--add", "v", "--tag", "station=north")
+    start = now()
+    write(trio, *map(record, names))
+    trio("export", start, "now", "--bundle", tmp_path / "b", "--wait", "60s")
+    named = []
+    for cfg in (tmp_path / "b/comtrade").glob("*.cfg"):
+        first = cfg.with_suffix(".hdr").read_text().splitlines()[0]
+        named.append(first[8:] if first.startswith("sensor: ") else cfg.read_text().split(",")[0])
+    assert sorted(named) == sorted(names)
+    assert trio.json("verify", "--bundle", tmp_path / "b", "--json")["store_checked"]
 
 
 def test_a_bundle_of_format_1_verifies_for_ever(freezeframe: Program, tmp_path: Path) -> None:

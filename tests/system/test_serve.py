@@ -78,7 +78,9 @@ def test_the_first_instant_follows_retention_and_holds(site: Site) -> None:
 
     store = ff.connect(site.cluster.file)
     with store.writer() as writer:
-        old, held, _ = (writer.append("relay", {"n": n}).stamp for n in range(3))
+        old = writer.append("relay", {"n": 0}).stamp
+        store.at(int(old.astype(int)) + 300 * 10**6, wait="60s")  # A hold keeps 250 ms more.
+        held, _ = (writer.append("relay", {"n": n}).stamp for n in (1, 2))
         assert eventually(first) == f"{old}Z"
         site.cluster.run("hold", "add", f"@{held.astype(int) - 1}", f"{held}Z", "--why", "a fault")
         site.cluster.run("dataset", "set", "live", "--retention", "2s", "--yes")

@@ -106,8 +106,7 @@ Duration Compiler::reach_of(const Step& step) const {
   if (other == nullptr) return {};
   Duration reach{};
   for (const Reference& each : references_.all) {
-    if (each.place == other->reference)
-      reach = std::max(reach, each.program.looks_back + each.stale_after.value_or(Duration()));
+    if (each.place == other->reference) reach = std::max(reach, each.reach());
   }
   return reach + Duration(1);
 }

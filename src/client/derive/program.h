@@ -62,6 +62,16 @@ struct Reference {
   std::optional<Duration> stale_after;  // Its period, if the sensor has a rate.
   // The reference whose result it gives: itself, or one to another sensor of the same device.
   std::size_t place = 0;
+
+  // The furthest before a record that the other's records are read. A slower sensor's last one
+  // comes from a picture, which a hold keeps however old the record is.
+  Duration reach() const {
+    constexpr Duration period_max = std::chrono::milliseconds(100);
+    const Duration period = stale_after.value_or(Duration());
+    return program.looks_back > Duration() ? program.looks_back + period
+                                           : std::min(period, period_max);
+  }
+  bool needs_a_picture() const { return !stale_after || reach() < *stale_after; }
 };
 
 // The latest result of a reference.

@@ -85,7 +85,8 @@ Result<> Scouts::tell(Scout& scout, const Trigger& trigger) {
     TRY(connection_.admin->change(NoteFirings{.dataset = connection_.dataset,
                                               .life = connection_.life,
                                               .burst = bursts.front(),
-                                              .ahead_of = trigger.id}));
+                                              .ahead_of = trigger.id,
+                                              .looks_back = scout.walk->looks_back()}));
   }
   return {};
 }

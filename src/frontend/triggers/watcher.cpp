@@ -210,7 +210,8 @@ Result<> Watcher::check_backlogs(Instant from, Instant to) {
                                                .life = connection_->life,
                                                .burst = std::move(burst),
                                                .late_of = trigger_.id,
-                                               .logged = to}));
+                                               .logged = to,
+                                               .looks_back = walk_->looks_back()}));
     late_told_ = to;
   }
   backlogs_through_ = to;
@@ -276,6 +277,7 @@ Result<> Watcher::tell_firings(Instant stable) {
   for (; !bursts_.empty() && bursts_.front().last <= walk_->position();
        bursts_.erase(bursts_.begin())) {
     NoteFirings note{connection_->dataset, connection_->life, trigger_.id, bursts_.front()};
+    note.looks_back = walk_->looks_back();
     if (note.burst.last <= logged_->noted_through) continue;
     // A full disk may have taken the span while the directory was out.
     const Instant start = note.burst.firings.front().stamp - trigger_.before;

@@ -27,7 +27,8 @@ TEST_F(TriggerLog, TheGroupsKeepWhatItMayYetNeedUntilItIsDropped) {
   note({1, Instant(200s), 29s});
   note({1, Instant(150s)});
   const Settings later = settings();
-  EXPECT_EQ(later.unchecked_from, Instant(170s));
+  // A hold would start 9 s before a firing, and keep twice the 29 s before that.
+  EXPECT_EQ(later.unchecked_from, Instant(132'250ms));
   EXPECT_FALSE(settings_agree(first, later));
   ASSERT_TRUE(change(DropTrigger{"live", "a"}));
   EXPECT_EQ(settings().unchecked_from, end_of_time);
@@ -71,8 +72,8 @@ TEST_F(FiringsAhead, AreNoProgressAndAreLoggedOnce) {
   tell(false, {150s});
   tell(false, {195s, 200s});
   EXPECT_EQ(live().firings.size(), 3);
-  EXPECT_THAT(settings().holds, testing::ElementsAre(Hold{Instant(186s), Instant(200s)},
-                                                     Hold{Instant(141s), Instant(150s)}));
+  EXPECT_THAT(settings().holds, testing::ElementsAre(Hold{Instant(185'750ms), Instant(200'001ms)},
+                                                     Hold{Instant(140'750ms), Instant(150'001ms)}));
 }
 
 TEST_F(FiringsAhead, KeepNoHoldThatWasDropped) {
@@ -86,7 +87,7 @@ TEST_F(FiringsAhead, LeaveRoomForThoseBefore) {
   for (int each = 0; each < 100; ++each) tell(true, {1000s + each * 10s});
   EXPECT_EQ(live().holds.size(), 49);
   tell(false, {150s});
-  EXPECT_EQ(live().holds.back().to, Instant(150s));
+  EXPECT_EQ(live().holds.back().span_to(), Instant(150s));
 }
 
 }  // namespace
