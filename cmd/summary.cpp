@@ -1,33 +1,9 @@
-#include <functional>
-
-#include "frontend/gap_notice.h"
-#include "frontend/rollup_notice.h"
+#include "frontend/notices.h"
 #include "reading.h"
 #include "text/time_text.h"
-#include "wire/angle_setting.h"
 
 namespace freezeframe::summary_command {
 namespace {
-
-// `sensors --angle` changes no final answer, so this one may have a mean of the wrong kind.
-void print_later_angles(Reading& reading, Instant to) {
-  const auto latest = reading.reader().dataset();
-  if (reading.options().current_names || latest->has_labels_of(to)) return;
-  const Dataset then = latest->as_of(to);
-  const auto settings_in = [](const Dataset& dataset, SensorId id) {
-    std::vector<Tag> tags = dataset.find(id)->tags;
-    std::erase_if(tags, std::not_fn(is_angle_tag));
-    return tags;
-  };
-  std::vector<std::string> names;
-  for (const SensorId id : then.select(reading.options().filter)) {
-    if (settings_in(*latest, id) != settings_in(then, id)) names.push_back(then.find(id)->name);
-  }
-  if (names.empty()) return;
-  fmt::print(
-      stderr, "{}\n",
-      sentence_naming(names, "had a later `sensors --angle`, which --current-names applies"));
-}
 
 Result<> print_summary(Reading& reading, std::uint32_t points,
                        const std::optional<std::string>& every) {
@@ -37,10 +13,9 @@ Result<> print_summary(Reading& reading, std::uint32_t points,
   TRY(reading.output().summary(span[0], span[1], points, step));
   fmt::print(stderr, "the summary of ({}, {}]\n", format_instant(span[0]), format_instant(span[1]));
   reading.print_notices(span[0], span[1]);
-  print_later_angles(reading, span[1]);
-  const std::string old =
-      find_rollup_notice(reading.reader(), span[0], span[1], reading.options()).text();
-  if (!old.empty()) fmt::print(stderr, "{}\n", old);
+  for (const Notice& notice :
+       find_summary_notices(reading.reader(), span[0], span[1], reading.options(), Caller::command))
+    fmt::print(stderr, "{}\n", notice.text);
   return {};
 }
 

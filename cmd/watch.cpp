@@ -1,5 +1,6 @@
 #include "frontend/notices.h"
 #include "frontend/report_stream.h"
+#include "frontend/silences_in_series.h"
 #include "reader/timing.h"
 #include "reading.h"
 #include "runtime/clock.h"
@@ -14,31 +15,38 @@ namespace {
 // replay, or a picture that is slow to print, must not hold up batches.
 class LivePrinter {
  public:
-  LivePrinter(PictureSeries& series, const Reader& reader) : series_(series), reader_(reader) {
+  LivePrinter(PictureSeries& series, Reader& reader, const ReadOptions& options)
+      : series_(series), reader_(reader), silences_(reader, options) {
     priority_.set_needed(false);
   }
 
   Result<> show(const Picture& picture) {
     const Uptime began = steady_now();
     TRY(emit(TRY(series_.print(picture))));
-    if (const std::string news = doubts_.news_in(picture.at, *picture.records, reader_.dataset());
-        !news.empty())
-      fmt::print(stderr, "{}\n", news);
+    say(doubts_.news_in(picture.at, *picture.records, reader_.dataset()));
     const Uptime ended = steady_now();
     usual_time_ += (ended - began - usual_time_) / pictures_averaged;
     priority_.set_needed(usual_time_ < quick_print &&
                          picture.at > wall_now() - reads::timing::live_age_max);
     priority_.review(ended);
+    say(silences_.news_through(picture.at).text());
     return {};
   }
 
+  void finish() { say(silences_.last_news().text()); }
+
  private:
+  static void say(const std::string& news) {
+    if (!news.empty()) fmt::print(stderr, "{}\n", news);
+  }
+
   static constexpr Duration quick_print = 1ms;
   static constexpr int pictures_averaged = 8;
 
   PictureSeries& series_;
   const Reader& reader_;
   DoubtsInSeries doubts_;
+  SilencesInSeries silences_;
   runtime::LivePriority priority_;
   Duration usual_time_{};
 };
@@ -102,9 +110,11 @@ struct Watch {
     const std::vector<Instant> from = TRY(reading->open());
     PictureSeries series(reading->reader(), reading->options(),
                          reading->raw() ? std::nullopt : std::optional(reading->notation()));
-    LivePrinter printer(series, reading->reader());
-    if (!rate) return show_periods(printer);
-    return show_reports(printer, from.empty() ? std::nullopt : std::optional(from.front()));
+    LivePrinter printer(series, reading->reader(), reading->options());
+    TRY(rate ? show_reports(printer, from.empty() ? std::nullopt : std::optional(from.front()))
+             : show_periods(printer));
+    printer.finish();
+    return {};
   }
 };
 

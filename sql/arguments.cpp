@@ -19,7 +19,7 @@ class Value {
     return std::string(made);
   }
 
-  Result<std::string> instant() const {
+  Result<std::string> instant(bool has_zone) const {
     std::string given = TRY(text());
     switch (type()) {
       case DUCKDB_TYPE_TIMESTAMP_TZ:
@@ -27,6 +27,8 @@ class Value {
       case DUCKDB_TYPE_INTEGER:
       case DUCKDB_TYPE_BIGINT:
         return '@' + given;
+      case DUCKDB_TYPE_TIMESTAMP_NS:
+        return has_zone ? given : given + 'Z';
       case DUCKDB_TYPE_DATE:
         return given + " 00:00";
       default:
@@ -47,24 +49,37 @@ class Value {
   duckdb_value value_;
 };
 
+bool names_a_zone(duckdb_bind_info info, std::span<const char* const> names) {
+  return std::ranges::count(names, std::string_view("tz")) > 0 &&
+         !Value(duckdb_bind_get_named_parameter(info, "tz")).is_null();
+}
+
 }  // namespace
 
-Result<std::vector<std::string>> instants_given(duckdb_bind_info info) {
+Result<std::vector<std::string>> instants_given(duckdb_bind_info info,
+                                                std::span<const char* const> names) {
   std::vector<std::string> texts;
   texts.reserve(duckdb_bind_get_parameter_count(info));
   for (idx_t i = 0; i < duckdb_bind_get_parameter_count(info); ++i)
-    texts.push_back(TRY(Value(duckdb_bind_get_parameter(info, i)).instant()));
+    texts.push_back(
+        TRY(Value(duckdb_bind_get_parameter(info, i)).instant(names_a_zone(info, names))));
   return texts;
 }
 
-Result<web::Query> named_given(duckdb_bind_info info, std::span<const char* const> names) {
+Result<web::Query> named_given(duckdb_bind_info info, std::span<const char* const> names,
+                               const Defaults& defaults) {
   static constexpr std::array<std::string_view, 8> lists{"sensors", "tag",    "class", "channels",
                                                          "alias",   "derive", "where", "condition"};
   web::Request request;
   for (const char* name : names) {
     const Value value(duckdb_bind_get_named_parameter(info, name));
-    if (value.is_null()) continue;
-    const std::vector<std::string> items = TRY(value.items());
+    if (value.is_null()) {
+      if (defaults.contains(name)) request.query.emplace(name, defaults.at(name));
+      continue;
+    }
+    std::vector<std::string> items = TRY(value.items());
+    if (name == std::string_view("revision") && value.type() != DUCKDB_TYPE_LIST)
+      items = {TRY(value.instant(names_a_zone(info, names)))};
     if (items.empty())
       return fail(ErrorCode::usage, "`{}` is empty; leave it out to have all", name);
     if (items.size() > 1 && std::ranges::count(lists, name) == 0)

@@ -54,11 +54,12 @@ void declare_columns(duckdb_bind_info info, std::span<const ColumnSpec> specs) {
 
 Result<> bind_use(duckdb_bind_info info) {
   const auto& function = *static_cast<const Function*>(duckdb_bind_get_extra_info(info));
-  const std::vector<std::string> given = TRY(instants_given(info));
-  const web::Query named = TRY(named_given(info, function.named));
+  const std::vector<std::string> given = TRY(instants_given(info, function.named));
+  const web::Query named = TRY(named_given(
+      info, function.named, function.read != nullptr ? function.session->defaults() : Defaults()));
   TableRead read =
       TRY(function.read != nullptr ? function.session->bind(function.read, given, named)
-                                   : function.session->connect(given.front()));
+                                   : function.session->connect(given.front(), named));
   declare_columns(info, read.whole.specs);
   duckdb_bind_set_bind_data(info, new TableRead(std::move(read)), destroy<TableRead>);
   return {};
@@ -160,7 +161,7 @@ bool add_functions(duckdb_connection connection) {
   };
   const auto session = std::make_shared<Session>();
   const std::vector<Function> functions{
-      {"freezeframe_connect", 1, nullptr, {}, session},
+      {"freezeframe_connect", 1, nullptr, {"tz", "with_late", "warn"}, session},
       {"freezeframe_at", 1, read_at, of_an_answer({"long"}), session},
       {"freezeframe_range", 2, read_range, of_an_answer({"long", "every", "allow_lost"}), session},
       {"freezeframe_summary", 2, read_summary, of_an_answer({"points", "every", "allow_lost"}),

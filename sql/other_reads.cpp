@@ -2,7 +2,6 @@
 #include <nlohmann/json.hpp>
 
 #include "freezeframe/grid.h"
-#include "frontend/rollup_notice.h"
 #include "table_read.h"
 #include "tables/answer_tables.h"
 #include "text/channel_columns.h"
@@ -54,10 +53,9 @@ Result<TableRead> read_summary(Use use) {
   });
   table.notices = [use] {
     std::vector<Notice> notices = notices_of_span(use);
-    const RollupNotice old =
-        find_rollup_notice(*use.reader, use.instants[0], use.instants[1], use.options);
-    if (std::string text = old.text(); !text.empty())
-      notices.push_back({"rollups", std::move(text)});
+    std::ranges::move(find_summary_notices(*use.reader, use.instants[0], use.instants[1],
+                                           use.options, Caller::library),
+                      std::back_inserter(notices));
     return notices;
   };
   return table;

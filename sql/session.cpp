@@ -16,16 +16,25 @@ constexpr std::size_t readers_max = 8;
 
 }  // namespace
 
-Result<TableRead> Session::connect(const std::string& cluster_file) {
+Result<TableRead> Session::connect(const std::string& cluster_file, web::Query named) {
   const std::string id = TRY(read_cluster_file(cluster_file)).id;
   const std::lock_guard lock(mutex_);
   cluster_file_ = cluster_file;
+  defaults_.clear();
+  for (const char* name : {"tz", "with_late", "warn"}) {
+    if (const std::optional<std::string> value = named.take(name)) defaults_[name] = *value;
+  }
   const auto run = [id](const Give& give) {
     tables::Rows rows(1);
     tables::add_row(rows, id);
     return give(rows);
   };
   return TableRead{{{ColumnSpec("cluster", tables::ColumnType::text)}, run}};
+}
+
+Defaults Session::defaults() {
+  const std::lock_guard lock(mutex_);
+  return defaults_;
 }
 
 Result<std::string> Session::usual_cluster() {

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "arguments.h"
 #include "table_read.h"
 
 namespace freezeframe::sql {
@@ -13,7 +14,10 @@ class Session {
   using Read = Result<TableRead> (*)(Use);
 
   // For the uses that name no cluster. Until then, that is $FREEZEFRAME_CLUSTER.
-  Result<TableRead> connect(const std::string& cluster_file);
+  // The named arguments become the defaults.
+  Result<TableRead> connect(const std::string& cluster_file, web::Query named);
+
+  Defaults defaults();
 
   Result<TableRead> bind(Read read, const std::vector<std::string>& instants, web::Query named);
 
@@ -25,6 +29,7 @@ class Session {
 
   std::mutex mutex_;
   std::string cluster_file_;
+  Defaults defaults_;
   std::map<Key, std::shared_ptr<Reader>> readers_;
 };
 

@@ -5,8 +5,9 @@
 
 namespace freezeframe {
 
-// A row has the values of the picture that a subscription at that rate gives. A value is NaN if its
-// sensor has no record yet, or the record is stale, or the value is bad.
+// A row has each sensor's latest record by its time, or one that a sensor of up to 250 reports a
+// second has rounded up from that time. A value is NaN if it is bad, before the sensor's first
+// record, inside a gap, and past an archive's end. docs/tables.md has the rules.
 struct Matrix {
   struct Column {
     SensorId sensor{};

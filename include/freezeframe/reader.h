@@ -105,6 +105,10 @@ struct ReadOptions {
   // journal/lost-as-a-gap.md.
   bool allow_lost = false;
 
+  // A name, tag, channel, alias or expression that matches nothing is no error, and the read gives
+  // the rest. It is for the later steps of a read whose first step has checked them.
+  bool allows_unmatched = false;
+
   bool is_with_late() const { return with_late || revision; }
 };
 

@@ -186,6 +186,7 @@ class Subscription:
         self._stream = OfThisProcess(stream)
         self._taken: list[tuple[int, int, _native.Records]] = []
         self._doubts = _native.DoubtsInSeries()
+        self._silences = OfThisProcess(_native.SilencesInSeries(source.reader, options, None))
         self._lock = threading.Lock()
 
     def __iter__(self) -> Subscription:
@@ -202,7 +203,8 @@ class Subscription:
             report = Report(self._source, self._options, *self._taken[0])
             if self._source.warns:
                 _, at, records = self._taken[0]
-                warn_of([self._doubts.news_in(at, records, self._source.reader)])
+                warn_of([self._doubts.news_in(at, records, self._source.reader),
+                         self._silences.get().news_through(at)])
             self._taken = []
             return report
 
@@ -414,9 +416,12 @@ def follow_events(
 ) -> Iterator[Events]:
     reader = source.reader
     stream = _native.EventStream(reader, after, conditions, options)
+    silences = OfThisProcess(_native.SilencesInSeries(reader, options, after))
     while True:
         start = stream.position()
         packed, kinds = reader.follow_events(stream)
+        if source.warns:
+            warn_of([silences.get().news_through(stream.position())])
         if kinds:
             sources = reader.with_sources(stream.position(), options, conditions)
             yield _events_of(source, (start, stream.position()), sources, packed, kinds)

@@ -22,7 +22,7 @@ from .reads import (
     read_firings, read_gaps, read_picture, read_ranking, read_rejected, read_summary,
 )
 from .sensors import Extent, SensorList
-from .sql import open_database
+from .sql import open_database, with_exact_instants
 from .table import Path, Table
 from .writer import Writer
 
@@ -244,7 +244,7 @@ class Store:
         options = self._view(source, span[1], options, with_late, revision)
         summary = read_summary(source, span, points, _step(every), options)
         if self._warns:
-            warn_of([source.reader.rollup_notice(*span, options)])
+            warn_of(_native.notices_of_summary(source.reader, *span, options))
         return summary
 
     @_following_the_name
@@ -404,10 +404,11 @@ class Store:
         """A DuckDB relation. The query may read `freezeframe_range(t0, t1)` and the like."""
         with self._lock.get():
             if self._database is None:
-                connect = functools.partial(open_database, self._cluster)
+                connect = functools.partial(open_database, self._cluster, self._zone,
+                                            self._with_late, self._warns)
                 self._database = OfThisProcess(connect(), connect)
             connection = self._database.get().cursor()
-        return connection.sql(query, params=parameters)
+        return connection.sql(query, params=with_exact_instants(parameters))
 
     def writer(
         self, *, dataset: str = "live", sensor_class: str | None = None, slot: str | None = None,

@@ -3,6 +3,7 @@
 
 #include "binding.h"
 #include "frontend/lost_notice.h"
+#include "frontend/silences_in_series.h"
 
 namespace freezeframe::python {
 namespace {
@@ -33,6 +34,13 @@ auto lost_notice_of_pictures(Reader& reader, std::int64_t from, std::int64_t to,
   return find_lost_notice(reader, instant(from), instant(to), Duration(step), options).text();
 }
 
+auto notices_of_summary(Reader& reader, std::int64_t from, std::int64_t to,
+                        const ReadOptions& options) {
+  const GilReleased released;
+  return texts_of(
+      find_summary_notices(reader, instant(from), instant(to), options, Caller::library));
+}
+
 auto notices_beside_gaps(Reader& reader, std::int64_t from, std::int64_t to,
                          const ReadOptions& options) {
   const GilReleased released;
@@ -46,11 +54,23 @@ void bind_notices(py::module_& module) {
   module.def("notices_of_span", notices_of_span);
   module.def("notices_of_picture", notices_of_picture);
   module.def("lost_notice_of_pictures", lost_notice_of_pictures);
+  module.def("notices_of_summary", notices_of_summary);
   module.def("notices_beside_gaps", notices_beside_gaps);
   module.def("notices_of_late_log", [](const Reader& reader, std::int64_t from, std::int64_t to,
                                        const ReadOptions& options) {
     return texts_of(find_late_log_notices(reader, instant(from), instant(to), options));
   });
+  py::class_<SilencesInSeries>(module, "SilencesInSeries")
+      .def(py::init(
+               [](Reader& reader, const ReadOptions& options, std::optional<std::int64_t> from) {
+                 return SilencesInSeries(reader, options,
+                                         from ? std::optional(instant(*from)) : std::nullopt);
+               }),
+           py::keep_alive<1, 2>())
+      .def("news_through", [](SilencesInSeries& silences, std::int64_t at) {
+        const GilReleased released;
+        return silences.news_through(instant(at)).text();
+      });
   py::class_<DoubtsInSeries>(module, "DoubtsInSeries")
       .def(py::init())
       .def("news_in", [](DoubtsInSeries& doubts, std::int64_t at, const Records& picture,

@@ -12,7 +12,6 @@
 #include "frontend/late_notice.h"
 #include "frontend/read_classes.h"
 #include "frontend/report_stream.h"
-#include "frontend/rollup_notice.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
 #include "reader/aliases.h"
@@ -175,12 +174,6 @@ auto sensors_in_doubt(Reader& reader, const std::vector<std::int64_t>& nanos,
   return find_doubt_notice(reader, instants_of(nanos), options).sensors;
 }
 
-std::string rollup_notice(Reader& reader, std::int64_t from, std::int64_t to,
-                          const ReadOptions& options) {
-  const GilReleased released;
-  return find_rollup_notice(reader, instant(from), instant(to), options).text();
-}
-
 std::vector<std::string> sensors_cut_at_start(Reader& reader, std::int64_t from, std::int64_t to,
                                               const ReadOptions& options) {
   return without_gil([&]() -> Result<std::vector<std::string>> {
@@ -332,7 +325,6 @@ void bind_reader(py::module_& module) {
       .def("gaps", read_gaps)
       .def("sensors_with_gaps", sensors_with_gaps)
       .def("sensors_with_late_records", sensors_with_late_records)
-      .def("rollup_notice", rollup_notice)
       .def("sensors_in_doubt", sensors_in_doubt)
       .def("sensors_cut_at_start", sensors_cut_at_start)
       .def("with_sources", with_sources)

@@ -8,6 +8,7 @@
 #include "text/cells.h"
 #include "text/table.h"
 #include "text/time_text.h"
+#include "wire/angle_setting.h"
 
 namespace freezeframe {
 namespace {
@@ -148,7 +149,7 @@ void SensorListing::append_json(std::string& out, const Sensor& sensor) const {
                    json_text(tag.value));
   }
   out += R"(},"channels":[)";
-  append_channels(out, sensor.schema->channels);
+  append_channels(out, with_angle_tags(sensor.schema->channels, sensor.tags));
   out += ']';
   append_if_known(out, "class", std::string(dataset_.class_of(sensor.group)));
   append_if_known(out, "station", sensor.installation.station);

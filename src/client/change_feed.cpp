@@ -106,10 +106,8 @@ class Gathering {
     return fail(ErrorCode::failed, "the batch is full");
   }
 
-  // For what the read gave. A selection may have no sensor for a while.
-  Result<> end(Result<> read) const {
-    return read || cut_at || read.error().code == ErrorCode::not_found ? Result<>() : read;
-  }
+  // For what the read gave, which a full batch has cut short.
+  Result<> end(Result<> read) const { return cut_at ? Result<>() : read; }
 
   Records records;
   std::optional<RangePosition> cut_at;
@@ -273,18 +271,19 @@ Result<> ChangeFeed::Impl::read_range(Instant from, Instant to, const ReadOption
 Result<ChangeFeed::Impl::Step> ChangeFeed::Impl::read_final(Instant to) {
   const Instant from = cursor_.through;
   ReadOptions options = options_.read;
+  options.allows_unmatched = true;
   Gathering found(cursor_.after, {});
   // The groups have then vouched for the catalogue, even if nothing matches.
-  Result<reads::ChoicePtr> choice = reads_.choose(to, options);
-  if (!choice) TRY(found.end(fail(choice.error())));
+  reads::ChoicePtr choice = TRY(reads_.choose(to, options));
   if (const Instant end = reads::end_of_labels(*reads_.dataset(), from, to); end < to)
-    choice = reads_.choose(to = end, options);
-  if (!choice) TRY(found.end(fail(choice.error())));
-  if (const auto [number, count] = options_.partition; choice && count > 1) {
-    options.sensors = (*choice)->sensors;
+    choice = TRY(reads_.choose(to = end, options));
+  if (const auto [number, count] = options_.partition; count > 1) {
+    options.sensors = choice->sensors;
     std::erase_if(*options.sensors, [&](SensorId id) { return raw(id) % count != number; });
   }
-  if (choice && (!options.sensors || !options.sensors->empty()))
+  const bool is_empty =
+      options.sensors ? options.sensors->empty() : choice->sensors.empty() && choice->unmatched;
+  if (!is_empty)
     TRY(found.end(read_range(from, to, options, std::bind_front(&Gathering::add, &found))));
 
   Step step{std::move(found.records), cursor_, to};
@@ -308,6 +307,7 @@ Result<ChangeFeed::Impl::Step> ChangeFeed::Impl::read_late() {
   ReadOptions options = options_.read;
   options.names_at = options.classes_at = options.revision = cursor_.through;
   options.logged_after = cursor_.logged;
+  options.allows_unmatched = true;
   Gathering found(cursor_.late_after, options_.partition);
   TRY(found.end(reader_.rejected(beginning_of_time, last_of_a_feed, options,
                                  [&](const Records& page, auto) { return found.add(page); })));

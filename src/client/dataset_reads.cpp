@@ -296,10 +296,13 @@ Error DatasetReads::explain(Error error, Instant at) const {
       error.message = fmt::format("{} cannot be read: {}", format_instant(at), error.message);
   } else if (error.code == ErrorCode::unstable) {
     const auto known = dataset();
+    // Only a read of the late log has no end in a live dataset.
+    const bool is_endless = !known->archive && at >= last_instant - 1ns;
     std::string remedy = "wait longer, or see what holds it back with `status`";
     if (known->archive && known->state != Dataset::State::finished) {
       remedy = fmt::format("an archive is readable after `dataset finish {}`", name_);
-    } else if (const Duration ahead = at - wall_now(); !known->archive && ahead > 1s) {
+    } else if (const Duration ahead = is_endless ? Duration() : at - wall_now();
+               !known->archive && ahead > 1s) {
       remedy = fmt::format("it is still {} in the future", describe_duration(ahead));
     } else if (!known->classes.empty() && -ahead < known->longest_lateness()) {
       const LatenessClass slowest =
@@ -310,7 +313,8 @@ Error DatasetReads::explain(Error error, Instant at) const {
           slowest.name, format_duration(slowest.lateness));
     }
     error.message =
-        fmt::format("{} is not stable yet: {}; {}", format_instant(at), error.message, remedy);
+        fmt::format("{} is not stable yet: {}; {}",
+                    is_endless ? "the late log" : format_instant(at), error.message, remedy);
   }
   return loops.explain(std::move(error));
 }

@@ -223,9 +223,10 @@ Result<DerivationPtr> DerivedReads::derivation_of(const ChoicePtr& choice,
       return if_within_classes(kept.derivation, *choice->shown, options);
   }
   lock.unlock();
-  DerivationPtr made =
-      TRY(derive::Derivation::of(*choice->shown, choice->sensors, TRY(definitions_in(options)),
-                                 options.channels, options.referable, {choice->unrecorded}));
+  DerivationPtr made = TRY(derive::Derivation::of(
+      *choice->shown, choice->sensors, TRY(definitions_in(options)), options.channels,
+      options.referable,
+      {.unrecorded = choice->unrecorded, .allows_unused = options.allows_unmatched}));
   lock.lock();
   if (kept_.size() == kept_max) kept_.pop_front();
   kept_.push_back({choice, options.derive, options.channels, options.referable, made});

@@ -41,7 +41,9 @@ EventWalk::EventWalk(Reader& reader, Instant from, std::vector<std::string> cond
       classes_at_(options_.classes_at),
       manner_(manner),
       kin_(manner == Manner::watching ? Kin::all : Kin::none),
-      position_(from) {}
+      position_(from) {
+  options_.allows_unmatched |= manner != Manner::one_span;
+}
 
 Result<> EventWalk::read_to(Instant to, const Each& each) {
   TRY(check_span(position_, to));
@@ -50,14 +52,13 @@ Result<> EventWalk::read_to(Instant to, const Each& each) {
     return reads_.choose_for_conditions(at, options_, conditions_, kin_);
   };
   // The groups have then vouched for the catalogue, even if nothing matches.
-  const Result<ChoicePtr> last = choose(to);
-  if (!last && !is_not_found(last)) return fail(last.error());
+  const ChoicePtr last = TRY(choose(to));
   const bool is_whole =
       manner_ == Manner::one_span ||
       ((options_.current_names || options_.names_at) && (options_.classes.empty() || classes_at_));
   for (;;) {
     const Instant end = is_whole ? to : end_of_labels(*reads_.dataset(), position_, to);
-    const Result<ChoicePtr> choice = end == to ? last : choose(end);
+    const ChoicePtr choice = end == to ? last : TRY(choose(end));
     options_.classes_at = classes_at_.value_or(end);
     TRY(take_choice(choice, end));
     TRY(read_part(end, each));
@@ -108,18 +109,19 @@ Result<bool> EventWalk::holds_in_all_classes(const Event& event) {
   return last->size() == 1 && finder_.is_telling(*last, 0);
 }
 
-Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
-  if (choice && choice_ && has_same_sensors(**choice)) return {};
+Result<> EventWalk::take_choice(const ChoicePtr& choice, Instant to) {
+  if (choice_ && has_same_sensors(*choice)) return {};
   const bool is_lenient = manner_ == Manner::watching || has_fitted_;
-  Result<Search> search =
-      choice ? make_search(**choice, is_lenient, (*choice)->unrecorded) : fail(choice.error());
+  Result<Search> search = choice->unmatched ? fail(*choice->unmatched)
+                                            : make_search(*choice, is_lenient, choice->unrecorded);
   // A sensor with no record yet decides what a condition means only if nothing else does.
-  if (choice && is_not_found(search)) search = make_search(**choice, is_lenient, {});
+  if (!choice->unmatched && is_not_found(search)) search = make_search(*choice, is_lenient, {});
   const bool fits = search.has_value();
   if (is_not_found(search) && manner_ != Manner::one_span &&
       (is_lenient || reads_.dataset()->labels_changed >= to)) {
     const Error why = search.error();
-    if (choice) search = make_search(**choice, true, (*choice)->unrecorded);
+    if (!choice->sensors.empty() || !choice->unmatched)
+      search = make_search(*choice, true, choice->unrecorded);
     if (is_not_found(search)) search = Search{.misfit = why};
   }
   auto [derivation, finder, misfit] = TRY(std::move(search));
@@ -134,7 +136,7 @@ Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
     past.of_stored = [&](std::vector<SensorId> sensors,
                          std::vector<Condition> conditions) -> Result<EventFinder> {
       EventFinder stored =
-          TRY(EventFinder::of({.dataset = (*choice)->dataset, .sensors = std::move(sensors)},
+          TRY(EventFinder::of({.dataset = choice->dataset, .sensors = std::move(sensors)},
                               std::move(conditions), options_.channels, options_.counts, true));
       TRY(stored.start(position_, past_with(nullptr)));
       return stored;
@@ -144,7 +146,7 @@ Result<> EventWalk::take_choice(const Result<ChoicePtr>& choice, Instant to) {
   if (manner_ == Manner::watching) finder.count_first_values();
   if (gives_every_first_value_) finder.give_every_first_value();
   has_fitted_ = has_fitted_ || (fits && manner_ != Manner::one_span);
-  choice_ = fits || is_lenient ? choice.value_or(nullptr) : nullptr;
+  choice_ = fits || is_lenient ? choice : nullptr;
   derivation_ = std::move(derivation);
   finder_ = std::move(finder);
   misfit_ = std::move(misfit);
@@ -161,7 +163,8 @@ bool EventWalk::has_same_sensors(const Choice& other) const {
   };
   // Any other sensor may have got a name that an expression has.
   const bool names_others =
-      misfit_ || (derivation_ && (derivation_->unused || !derivation_->references.empty()));
+      misfit_ || choice_->unmatched ||
+      (derivation_ && (derivation_->unused || !derivation_->references.empty()));
   return &other == choice_.get() ||
          (!names_others && other.sensors == choice_->sensors &&
           other.unrecorded == choice_->unrecorded && std::ranges::all_of(other.sensors, is_same));

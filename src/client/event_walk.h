@@ -63,7 +63,7 @@ class EventWalk {
   };
 
   ReadOptions needed() const;  // What selects the sensors that it watches or names.
-  Result<> take_choice(const Result<ChoicePtr>& choice, Instant to);
+  Result<> take_choice(const ChoicePtr& choice, Instant to);
   bool has_same_sensors(const Choice& other) const;
   Result<Search> make_search(const Choice& choice, bool is_lenient, const Unrecorded& unnamed);
   Result<DerivationPtr> derive(const Choice& choice, const std::vector<derive::Wanted>& definitions,

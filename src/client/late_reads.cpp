@@ -106,9 +106,13 @@ Result<std::shared_ptr<Scan>> DatasetReads::scan_rejected(Instant from, Instant 
   }
   const DatasetPtr known = dataset();
   Result<Covered> covered = cover_known(options, to);
-  if (!confirmed && !covered && covered.error().code == ErrorCode::not_found) {
-    return fail(ErrorCode::unavailable, "the directory is silent, and by an older catalogue {}",
-                covered.error().message);
+  if (!confirmed && needs_catalog(options)) {
+    const Result<ChoicePtr> choice = choose_known(options, to);
+    const std::optional<Error> why = choice ? (*choice)->unmatched : choice.error();
+    if (why && why->code == ErrorCode::not_found && (!choice || (*choice)->sensors.empty())) {
+      return fail(ErrorCode::unavailable, "the directory is silent, and by an older catalogue {}",
+                  why->message);
+    }
   }
   auto found = TRY(scan_logged(TRY(std::move(covered)).range(from, to), options));
   // The groups that were asked have told of any change of their sensors' names.

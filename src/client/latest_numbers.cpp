@@ -1,5 +1,6 @@
 #include "client/latest_numbers.h"
 
+#include "client/read_options.h"
 #include "client/span_parts.h"
 #include "text/record_printer.h"
 
@@ -27,7 +28,7 @@ Result<> LatestNumbers::choose(Reader& reader, Instant to, const ReadOptions& gi
   options_ = TRY(options_for_parts(reader, to, given));
   const CatalogView chosen = TRY(reader.catalog_at(to, options_));
   chosen_ = chosen.dataset;
-  options_.sensors = chosen.sensors;
+  options_ = reads::narrowed_to(chosen.sensors, std::move(options_));
   const reads::DatasetPtr stored = reader.dataset();
   // A channel may be judged by a quality word that was not selected.
   const auto has_words = [&](SensorId id) {
@@ -42,7 +43,37 @@ Result<> LatestNumbers::choose(Reader& reader, Instant to, const ReadOptions& gi
   return {};
 }
 
+const Gap* LatestNumbers::Track::next_silence() const {
+  const auto next = std::ranges::lower_bound(silences, stamp, {}, &Gap::from);
+  return next != silences.end() ? &*next : nullptr;
+}
+
+bool LatestNumbers::Track::is_silent_at(Instant at) const {
+  const auto silence = std::ranges::lower_bound(silences, at, {}, &Gap::to);
+  return silence != silences.end() && stamp <= silence->from && silence->from < at;
+}
+
+Result<> LatestNumbers::find_silences(Reader& reader, Instant from, Instant to) {
+  std::vector<SensorId> rateless;
+  for (Track& track : tracks_) {
+    track.silences.clear();
+    if (track.sensor->timing.rate == 0) rateless.push_back(track.sensor->id);
+  }
+  if (rateless.empty() || chosen_->archive) return {};
+  ReadOptions options = reads::narrowed_to(std::move(rateless), reads::of_final_view(options_));
+  options.channels.clear();
+  options.derive.clear();
+  const Gaps found = TRY(reader.gaps(from, to, options, {.accepts_doubt = true}));
+  for (const Gap& gap : found.gaps) {
+    const auto track = std::ranges::lower_bound(tracks_, gap.sensor, {},
+                                                [](const Track& each) { return each.sensor->id; });
+    track->silences.push_back(gap);
+  }
+  return {};
+}
+
 void LatestNumbers::forget_values() {
+  for (Track& track : tracks_) track.stamp = beginning_of_time;
   for (Column& column : columns_) column.value = NAN;
 }
 

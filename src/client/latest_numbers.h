@@ -27,14 +27,26 @@ class LatestNumbers {
     const Layout* layout = nullptr;  // Of the records that are read.
     std::size_t first = 0;           // Its columns.
     std::size_t end = 0;
-    Duration fresh_for{};  // The longest after its stamp that a record is not stale.
-    Instant stamp;         // Of the latest record.
+    Duration fresh_for{};               // The longest after its stamp that a record is not stale.
+    Instant stamp = beginning_of_time;  // Of the latest record,
+    std::uint32_t flags = 0;            // and its flags.
+    std::vector<Gap> silences;          // If it has no rate: the times without a gateway, in order.
 
-    bool is_fresh_at(Instant at) const { return at - stamp <= fresh_for; }
+    bool has_record() const { return stamp != beginning_of_time; }
+    bool is_fresh_at(Instant at) const { return has_record() && at - stamp <= fresh_for; }
+
+    // The first that follows the latest record, or null.
+    const Gap* next_silence() const;
+
+    // Whether that instant is in one of those, so that its value may have changed unseen.
+    bool is_silent_at(Instant at) const;
   };
 
   // Takes the selected sensors that have a record by `to`. It fails as a picture of `to` does.
   Result<> choose(Reader& reader, Instant to, const ReadOptions& given);
+
+  // Gives the tracks their `silences` in (from, to].
+  Result<> find_silences(Reader& reader, Instant from, Instant to);
 
   // The records must be read with these, which may have more channels than were selected.
   const ReadOptions& options() const { return options_; }
@@ -47,7 +59,7 @@ class LatestNumbers {
 
   void forget_values();
 
-  // Takes each sensor's records in order. Around each, it calls `before(track, stamp)` and
+  // Takes each sensor's records in order. Around each, it calls `before(track, stamp, flags)` and
   // `after(track)`, with the track's place.
   template <class Before, class After>
   Result<> add(const Records& records, const Before& before, const After& after) {
@@ -57,9 +69,10 @@ class LatestNumbers {
           records.layout[row] != records.layout[row - 1]) {
         place = TRY(place_of(records.sensor[row], records.layouts[records.layout[row]]));
       }
-      before(place, records.stamp[row]);
+      before(place, records.stamp[row], records.flags[row]);
       Track& track = tracks_[place];
       track.stamp = records.stamp[row];
+      track.flags = records.flags[row];
       const ByteSpan values = records.values_of(row);
       for (Column& column : std::span(columns_).first(track.end).subspan(track.first)) {
         const bool is_shown =

@@ -1,7 +1,11 @@
 #include "client/matrix.h"
 
+#include <bit>
+
 #include "client/dataset_reads.h"
+#include "client/derived_reads.h"
 #include "client/latest_numbers.h"
+#include "client/matrix_timing.h"
 #include "client/moved_sensors.h"
 #include "client/read_options.h"
 #include "client/scan_threads.h"
@@ -23,59 +27,57 @@ bool fits_a_float32(ChannelType type) {
   return type == float32 || type == int16 || type == uint16 || type == boolean;
 }
 
+// The reports of a span.
+struct MatrixRows {
+  reads::ReportSchedule schedule;
+  std::int64_t first = 0;
+  std::int64_t end = 0;
+};
+
 // Takes each sensor's records in order, and writes each value into the rows up to the next record.
 class MatrixFiller {
  public:
-  MatrixFiller(Reader& reader, const reads::ReportSchedule& schedule)
-      : reader_(reader), schedule_(schedule) {}
+  MatrixFiller(Reader& reader, const MatrixRows& reports) : reader_(reader), reports_(reports) {}
 
-  Result<> choose(Instant to, const ReadOptions& given) {
+  Result<> choose(Instant from, Instant to, const ReadOptions& given) {
     TRY(numbers_.choose(reader_, to, given));
-    const std::vector<Track>& tracks = numbers_.tracks();
-    for (const Track& track : tracks) {
+    TRY(numbers_.find_silences(reader_, from, to));
+    to_ = to;
+    horizon_ = std::max(to, reach_of(reports_.schedule.time_of(reports_.end - 1)));
+    bool is_wide = false;
+    for (const Track& track : numbers_.tracks()) {
+      timings_.emplace_back(reports_.schedule, *track.sensor);
       for (std::size_t column = track.first; column < track.end; ++column) {
         const Channel& channel = *numbers_.columns()[column].channel;
-        matrix.columns.push_back({track.sensor->id, track.sensor->name, channel});
         if (!fits_a_float32(channel.field.type)) matrix.type = ChannelType::float64;
+        matrix.columns.push_back({track.sensor->id, track.sensor->name, channel});
       }
+      is_wide |= track.end - track.first > 1;
     }
-    if (matrix.columns.empty() && !tracks.empty())
+    if (matrix.columns.empty() && !timings_.empty())
       return fail(ErrorCode::usage, "a matrix needs a channel that holds numbers");
-    const auto is_wide = [](const Track& track) { return track.end - track.first > 1; };
-    if (std::ranges::none_of(tracks, is_wide)) return {};
+    if (!is_wide) return {};
     for (Matrix::Column& column : matrix.columns) column.name += '/' + column.channel.name;
     return {};
   }
 
-  // Makes `matrix` the rows of so many reports. They follow those of the last call.
+  // Makes `matrix` the rows of so many reports.
   Result<> fill(std::int64_t first, std::size_t rows, const std::function<void()>& on_step) {
     matrix.times.resize(rows);
-    instants_.resize(rows);
-    for (std::size_t row = 0; row < rows; ++row) {
-      matrix.times[row] = schedule_.time_of(first + static_cast<std::int64_t>(row));
-      instants_[row] = schedule_.instant_of(first + static_cast<std::int64_t>(row));
-    }
+    for (std::size_t row = 0; row < rows; ++row)
+      matrix.times[row] = reports_.schedule.time_of(first + static_cast<std::int64_t>(row));
     matrix.values.resize(rows * matrix.columns.size() * number_size(matrix.type));
     if (matrix.values.empty()) return {};
-    filled_.assign(numbers_.tracks().size(), 0);
-    const ReadOptions& options = numbers_.options();
-    if (!reached_) TRY(add(*TRY(reader_.at(reached_.emplace(instants_[0]), options)).records));
-    const auto add_page = [&](const Records& page) {
-      if (on_step) on_step();
-      return add(page);
-    };
-    const Instant from = *std::exchange(reached_, instants_.back());
-    TRY(takes_runs() ? read_runs(from, *reached_, add_page)
-                     : reader_.range(from, *reached_, options, add_page, RangeOrder::stored));
-    for (std::size_t place = 0; place < filled_.size(); ++place) fill_before(end_of_time, place);
-    return {};
+    const Result<> filled = fill_rows(on_step);
+    // The span may end with what a restore has left, or with a hold that keeps nothing past itself.
+    if (!reads::is_gone(filled) || std::exchange(horizon_, to_) == to_) return filled;
+    return fill_rows(on_step);
   }
 
   Matrix matrix;
 
  private:
   using Track = LatestNumbers::Track;
-
   using AddPage = std::function<Result<>(const Records&)>;
 
   // Decodes a window's runs straight into the rows that lie within each, on any thread. Only the
@@ -88,7 +90,7 @@ class MatrixFiller {
     Result<> prepare(const reads::ScanWindow& window) override {
       pages_ = {};
       insides_.clear();
-      rest_.clear();
+      lasts_.clear();
       if (decoder_.list_runs(window))
         return decoder_.decode_runs(window, [this](const auto& run) { return take(run); });
       pages_ = TRY(decoder_.pages_of(window));
@@ -99,10 +101,10 @@ class MatrixFiller {
       for (const reads::RecordPage& page : pages_) TRY(add_page_(page.records));
       auto inside = insides_.begin();
       TRY(filler_.numbers_.add(
-          rest_,
-          [&](std::size_t place, Instant) {
-            filler_.fill_before(inside->from, place);
-            filler_.filled_[place] = (inside++)->end;
+          lasts_,
+          [&](std::size_t place, auto...) {
+            filler_.fill_before(place, inside->stamp, inside->flags);
+            filler_.filled_[place] = std::max(filler_.filled_[place], (inside++)->end);
           },
           [](std::size_t) {}));
       return add_page_(Records());
@@ -110,9 +112,12 @@ class MatrixFiller {
 
    private:
     struct Inside {
-      Instant from;         // The run's first stamp.
+      Instant stamp;  // Of the run's first record.
+      std::uint32_t flags = 0;
       std::size_t end = 0;  // The first row that its last record may show in.
     };
+
+    static constexpr std::size_t no_record = SIZE_MAX;
 
     Result<> take(const reads::DecodedRun& run) {
       const std::size_t place = TRY(filler_.numbers_.place_of(run.columns.sensor, *run.layout));
@@ -120,67 +125,94 @@ class MatrixFiller {
       flags_.resize(run.count);
       run.put_stamps(stamps_.data());
       run.put_flags(flags_.data());
-      insides_.push_back({stamps_.front(), filler_.matrix.type == ChannelType::float32
-                                               ? fill_inside<float>(run, place)
-                                               : fill_inside<double>(run, place)});
-      const std::size_t last = run.count - 1;
+      const std::size_t first = find_shown(filler_.timings_[place]);
+      insides_.push_back({stamps_.front(), flags_.front(), first + shown_.size()});
+      filler_.matrix.type == ChannelType::float32 ? fill_inside<float>(run, place, first)
+                                                  : fill_inside<double>(run, place, first);
       values_.clear();
       for (std::size_t channel = 0; const Field& field : *run.layout) {
-        const std::uint8_t* value = run.values[channel++] + last * field.size;
+        const std::uint8_t* value = run.values[channel++] + (run.count - 1) * field.size;
         values_.insert(values_.end(), value, value + field.size);
       }
-      rest_.push_back(
-          {{run.columns.sensor}, {stamps_[last]}, {}, flags_[last], run.layout, values_});
+      lasts_.push_back(
+          {{run.columns.sensor}, {stamps_.back()}, {}, flags_.back(), run.layout, values_});
       return {};
     }
 
+    // Sets `shown_`, and gives the row that it starts at.
+    std::size_t find_shown(const MatrixTiming& timing) {
+      const std::span<const Instant> times = filler_.matrix.times;
+      const std::size_t first =
+          std::ranges::lower_bound(times, timing.shown_from(stamps_[0], flags_[0])) - times.begin();
+      shown_.clear();
+      for (std::size_t row = first, i = 0; i + 1 < stamps_.size() && row < times.size(); ++i) {
+        const Instant next = timing.shown_from(stamps_[i + 1], flags_[i + 1]);
+        if (times[row] >= next) continue;
+        const Instant end = (flags_[i] & flag::bad_data) != 0
+                                ? beginning_of_time
+                                : timing.end_before(stamps_[i + 1], stamps_[i], flags_[i]);
+        for (; row < times.size() && times[row] < next; ++row)
+          shown_.push_back(times[row] < end ? i : no_record);
+      }
+      return first;
+    }
+
     template <class Number>
-    std::size_t fill_inside(const reads::DecodedRun& run, std::size_t place) {
-      const std::span<const Instant> instants = filler_.instants_;
+    void fill_inside(const reads::DecodedRun& run, std::size_t place, std::size_t first) {
       const Track& track = filler_.numbers_.tracks()[place];
-      const auto row_of = [&](Instant stamp) -> std::size_t {
-        return std::ranges::lower_bound(instants, stamp) - instants.begin();
-      };
-      const std::size_t first = row_of(stamps_.front());
-      const std::size_t end = row_of(stamps_.back());
-      const Duration fresh_for = track.fresh_for;
-      const Instant* const stamps = stamps_.data();
-      const std::uint32_t* const flags = flags_.data();
+      const std::size_t rows = filler_.matrix.times.size();
       for (std::size_t channel = 0, column = track.first; column < track.end; ++channel) {
         const auto [type, size] = (*run.layout)[channel];
         if (is_bytes(type)) continue;
         const std::uint8_t* const values = run.values[channel];
-        std::uint8_t* const to =
-            &filler_.matrix.values[column++ * instants.size() * sizeof(Number)];
-        for (std::size_t row = first, i = 0; row < end; ++row) {
-          while (stamps[i + 1] <= instants[row]) ++i;
-          const bool is_shown =
-              instants[row] - stamps[i] <= fresh_for && (flags[i] & flag::bad_data) == 0;
-          store(to + row * sizeof(Number),
-                static_cast<Number>(is_shown ? number_at(values + i * size, type) : NAN));
+        std::uint8_t* to =
+            filler_.matrix.values.data() + (column++ * rows + first) * sizeof(Number);
+        for (const std::size_t i : shown_) {
+          store(to, static_cast<Number>(i != no_record ? number_at(values + i * size, type) : NAN));
+          to += sizeof(Number);
         }
       }
-      return end;
     }
 
     MatrixFiller& filler_;
     const AddPage& add_page_;
     reads::WindowDecoder decoder_;
     std::span<const reads::RecordPage> pages_;
-    std::vector<Inside> insides_;  // One for each row of `rest_`.
-    Records rest_;                 // The records that have yet to be put in their rows.
+    std::vector<Inside> insides_;  // One for each run,
+    Records lasts_;                // and its last record, which has yet to be put in its rows.
     std::vector<Instant> stamps_;
     std::vector<std::uint32_t> flags_;
+    std::vector<std::size_t> shown_;  // For each row inside the run, the record that it shows.
     Bytes values_;
   };
 
-  // Whether each value is as it is stored, and is bad just when its record is.
+  static Instant reach_of(Instant time) {
+    return std::min(time + MatrixTiming::reach, reads::last_instant);
+  }
+
+  Result<> fill_rows(const std::function<void()>& on_step) {
+    numbers_.forget_values();
+    filled_.assign(timings_.size(), 0);
+    const ReadOptions& options = numbers_.options();
+    const Instant from = matrix.times.front();
+    const Instant to = std::min(reach_of(matrix.times.back()), horizon_);
+    TRY(add(*TRY(reader_.at(from, options)).records));
+    const auto add_page = [&](const Records& page) {
+      if (on_step) on_step();
+      return add(page);
+    };
+    TRY(takes_runs() ? read_runs(from, to, add_page)
+                     : reader_.range(from, to, options, add_page, RangeOrder::stored));
+    return fill_last_rows(to);
+  }
+
+  // Whether each value is as it is stored, and is missing just when its record is bad or missed.
   bool takes_runs() const {
     const reads::DatasetPtr stored = reader_.dataset();
     return numbers_.options().derive.empty() &&
            std::ranges::none_of(numbers_.tracks(), [&](const Track& track) {
              const Schema& schema = *stored->find(track.sensor->id)->schema;
-             return reads::has_counts(schema.layout) ||
+             return !track.silences.empty() || reads::has_counts(schema.layout) ||
                     std::ranges::any_of(qualities_of(schema), &Quality::has_value);
            });
   }
@@ -193,49 +225,112 @@ class MatrixFiller {
                         [&] { return std::make_unique<RunsWork>(*this, add_page); });
   }
 
+  // Those that show each sensor's last record up to `reached`, unless a gap follows it.
+  Result<> fill_last_rows(Instant reached) {
+    const std::vector<Track>& tracks = numbers_.tracks();
+    std::vector<std::size_t> in_doubt;
+    for (std::size_t place = 0; place < tracks.size(); ++place) {
+      const Track& track = tracks[place];
+      if (track.has_record() &&
+          timings_[place].end_before_gap(track.stamp, track.flags) <= matrix.times.back()) {
+        in_doubt.push_back(place);
+      } else {
+        fill_until(place, end_of_time, end_of_time);
+      }
+    }
+    if (in_doubt.empty()) return {};
+    const std::map<SensorId, Instant> next = TRY(find_next_stamps(in_doubt, reached));
+    const Instant last =
+        reader_.dataset()->archive
+            ? TRY(ReaderInside::of(reader_).end_of_archive(numbers_.options()).get())
+            : end_of_time;
+    for (const std::size_t place : in_doubt) {
+      const Track& track = tracks[place];
+      const MatrixTiming& timing = timings_[place];
+      const auto found = next.find(track.sensor->id);
+      fill_until(place, end_of_time,
+                 found != next.end() ? timing.end_before(found->second, track.stamp, track.flags)
+                 : last <= horizon_  ? timing.end_in_archive(last, track.stamp, track.flags)
+                                     : timing.end_of_last(horizon_, track.stamp, track.flags));
+    }
+    return {};
+  }
+
+  // Of the records that come soon enough to leave no gap. Sensors of like rates are read together,
+  // so that each gives only a few records.
+  Result<std::map<SensorId, Instant>> find_next_stamps(std::span<const std::size_t> places,
+                                                       Instant reached) {
+    std::map<int, std::pair<std::vector<SensorId>, Instant>> by_rate;
+    for (const std::size_t place : places) {
+      const Track& track = numbers_.tracks()[place];
+      const Duration step_max = timings_[place].step_max(track.stamp);
+      const Instant until = std::min(track.stamp + step_max, horizon_);
+      if (until <= reached) continue;
+      const int digits = std::countl_zero(static_cast<std::uint64_t>(step_max.count()));
+      auto& [sensors, to] =
+          by_rate.try_emplace(digits, std::vector<SensorId>(), until).first->second;
+      sensors.push_back(track.sensor->id);
+      to = std::max(to, until);
+    }
+    std::map<SensorId, Instant> next;
+    const auto note = [&](const Records& page) -> Result<> {
+      for (std::size_t row = 0; row < page.size(); ++row)
+        next.try_emplace(page.sensor[row], page.stamp[row]);
+      return {};
+    };
+    for (const auto& [digits, read] : by_rate) {
+      TRY(reader_.range(reached, read.second,
+                        reads::whole_records_of(read.first, numbers_.options()), note));
+    }
+    return next;
+  }
+
+  // Fills the track's rows before `until`. Those from `end` on are NaN.
   template <class Number>
-  void fill_before(Instant stamp, std::size_t place) {
+  void fill_until(std::size_t place, Instant until, Instant end) {
     const Track& track = numbers_.tracks()[place];
-    const std::size_t rows = instants_.size();
-    for (std::size_t& row = filled_[place]; row < rows && instants_[row] < stamp; ++row) {
-      const bool is_fresh = track.is_fresh_at(instants_[row]);
+    const std::span<const Instant> times = matrix.times;
+    for (std::size_t& row = filled_[place]; row < times.size() && times[row] < until; ++row) {
+      const bool is_shown = times[row] < end && !track.is_silent_at(times[row]);
       for (std::size_t column = track.first; column < track.end; ++column) {
-        store(&matrix.values[(column * rows + row) * sizeof(Number)],
-              static_cast<Number>(is_fresh ? numbers_.columns()[column].value : NAN));
+        store(&matrix.values[(column * times.size() + row) * sizeof(Number)],
+              static_cast<Number>(is_shown ? numbers_.columns()[column].value : NAN));
       }
     }
   }
 
-  void fill_before(Instant stamp, std::size_t place) {
-    matrix.type == ChannelType::float32 ? fill_before<float>(stamp, place)
-                                        : fill_before<double>(stamp, place);
+  void fill_until(std::size_t place, Instant until, Instant end) {
+    matrix.type == ChannelType::float32 ? fill_until<float>(place, until, end)
+                                        : fill_until<double>(place, until, end);
+  }
+
+  // Fills the track's rows before those of its next record.
+  void fill_before(std::size_t place, Instant stamp, std::uint32_t flags) {
+    const Track& track = numbers_.tracks()[place];
+    const MatrixTiming& timing = timings_[place];
+    fill_until(place, timing.shown_from(stamp, flags),
+               track.has_record() ? timing.end_before(stamp, track.stamp, track.flags)
+                                  : beginning_of_time);
   }
 
   Result<> add(const Records& records) {
-    return numbers_.add(
-        records, [this](std::size_t place, Instant stamp) { fill_before(stamp, place); },
-        [](std::size_t) {});
+    return numbers_.add(records, std::bind_front(&MatrixFiller::fill_before, this),
+                        [](std::size_t) {});
   }
 
   Reader& reader_;
-  const reads::ReportSchedule schedule_;
+  const MatrixRows reports_;
+  Instant to_;       // The span's end.
+  Instant horizon_;  // No later record bears on the matrix, so that a hold can keep all that does.
   LatestNumbers numbers_;
-  std::vector<std::size_t> filled_;  // The rows of each track that have their values.
-  std::vector<Instant> instants_;    // Those of the rows' pictures.
-  std::optional<Instant> reached_;
+  std::vector<MatrixTiming> timings_;  // For each track.
+  std::vector<std::size_t> filled_;    // The rows of each track that have their values.
 };
 
-// The reports of a span.
-struct Reports {
-  reads::ReportSchedule schedule;
-  std::int64_t first = 0;
-  std::int64_t end = 0;
-};
-
-Result<Reports> reports_in(Instant from, Instant to, double rate) {
+Result<MatrixRows> reports_in(Instant from, Instant to, double rate) {
   TRY(reads::check_span(from, to));
   const reads::ReportSchedule schedule = TRY(reads::ReportSchedule::of(rate));
-  const Reports reports{schedule, schedule.first_after(from), schedule.first_after(to)};
+  const MatrixRows reports{schedule, schedule.first_after(from), schedule.first_after(to)};
   if (reports.end - reports.first <= matrix_rows_max) return reports;
   return fail(ErrorCode::usage, "the matrix would have over {} rows: shorten the span",
               matrix_rows_max);
@@ -249,9 +344,10 @@ double Matrix::value(std::size_t row, std::size_t column) const {
 
 Result<Matrix> read_matrix(Reader& reader, Instant from, Instant to, double rate,
                            const ReadOptions& options, const std::function<void()>& on_step) {
-  const auto [schedule, first, end] = TRY(reports_in(from, to, rate));
-  MatrixFiller filler(reader, schedule);
-  TRY(filler.choose(to, options));
+  const MatrixRows reports = TRY(reports_in(from, to, rate));
+  const auto& [schedule, first, end] = reports;
+  MatrixFiller filler(reader, reports);
+  TRY(filler.choose(from, to, options));
   const auto rows = static_cast<std::size_t>(end - first);
   if (rows * filler.matrix.columns.size() > matrix_values_max) {
     return fail(ErrorCode::usage, "the matrix would have over {} values: read it in parts",
@@ -268,9 +364,10 @@ Result<Matrix> read_matrix(Reader& reader, Instant from, Instant to, double rate
 
 Result<> stream_matrix(Reader& reader, Instant from, Instant to, double rate,
                        const ReadOptions& options, const std::function<Result<>(Matrix&)>& each) {
-  auto [schedule, first, end] = TRY(reports_in(from, to, rate));
-  MatrixFiller filler(reader, schedule);
-  TRY(filler.choose(to, options));
+  const MatrixRows reports = TRY(reports_in(from, to, rate));
+  auto [schedule, first, end] = reports;
+  MatrixFiller filler(reader, reports);
+  TRY(filler.choose(from, to, options));
   const auto rows_max =
       static_cast<std::int64_t>(values_in_a_part / (filler.matrix.columns.size() + 4) + 1);
   do {

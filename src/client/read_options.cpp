@@ -63,6 +63,7 @@ Wanted wanted_by(const ReadOptions& options) {
   wanted.aliases = options.aliases;
   wanted.names_at = options.names_at;
   wanted.classes_at = options.classes_at;
+  wanted.allows_unmatched = options.allows_unmatched;
   wanted.binds_channels = !options.aliases.empty();
   add_expressions(options.derive, wanted);
   if (Selection& ids = wanted.ids) {
@@ -79,6 +80,13 @@ bool needs_catalog(const ReadOptions& options) {
 ReadOptions of_final_view(ReadOptions options) {
   options.with_late = false;
   options.revision.reset();
+  return options;
+}
+
+ReadOptions narrowed_to(std::vector<SensorId> sensors, ReadOptions options) {
+  options.sensors = std::move(sensors);
+  options.filter = {};
+  options.allows_unmatched = true;
   return options;
 }
 

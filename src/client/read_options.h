@@ -23,6 +23,9 @@ void add_expressions(std::span<const std::string> texts, Wanted& wanted);  // Or
 bool needs_catalog(const ReadOptions& options);
 ReadOptions of_final_view(ReadOptions options);
 
+// For a further read of some of an answer's sensors, which need not have all of its channels.
+ReadOptions narrowed_to(std::vector<SensorId> sensors, ReadOptions options);
+
 // For the further reads, at other instants, that an answer for `at` needs.
 ReadOptions with_classes_of(Instant at, ReadOptions options);
 

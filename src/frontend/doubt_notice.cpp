@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "client/doubt_tag.h"
+#include "client/read_options.h"
 #include "frontend/gap_notice.h"
 #include "frontend/sources.h"
 
@@ -10,10 +11,9 @@ namespace {
 
 // A picture may show a record of any age, so only the record tells.
 Result<std::vector<SensorId>> in_picture(Reader& reader, const Dataset& dataset, Instant at,
-                                         ReadOptions options, std::vector<SensorId> suspects) {
-  options.filter = {};
-  options.sensors = std::move(suspects);
-  const Picture picture = TRY(reader.at(at, options));
+                                         const ReadOptions& options,
+                                         std::vector<SensorId> suspects) {
+  const Picture picture = TRY(reader.at(at, reads::narrowed_to(std::move(suspects), options)));
   std::vector<SensorId> found;
   for (std::size_t row = 0; row < picture.records->size(); ++row) {
     const Instant stamp = picture.records->stamp[row];

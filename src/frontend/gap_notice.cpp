@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "client/read_options.h"
 #include "frontend/sources.h"
 #include "text/record_printer.h"
 
@@ -48,8 +49,7 @@ GapNotice find_gap_notice(Reader& reader, const Picture& picture, const ReadOpti
   const auto dataset = reader.dataset_of(picture, options);
   if (!dataset) return {.why_not = dataset.error()};
   std::vector<std::string> overdue;
-  ReadOptions rateless = options;
-  rateless.sensors.emplace();
+  ReadOptions rateless = reads::narrowed_to({}, options);
   const Records& records = *picture.records;
   for (std::size_t row = 0; row < records.size(); ++row) {
     const Sensor& sensor = *(*dataset)->find(records.sensor[row]);

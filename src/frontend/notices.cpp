@@ -4,11 +4,13 @@
 
 #include "client/ask_ahead.h"
 #include "client/doubt_tag.h"
+#include "frontend/angle_notice.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
 #include "frontend/late_notice.h"
 #include "frontend/lost_notice.h"
 #include "frontend/pairing_notice.h"
+#include "frontend/rollup_notice.h"
 #include "frontend/sources.h"
 #include "frontend/span_start.h"
 
@@ -16,18 +18,24 @@ namespace freezeframe {
 namespace {
 
 void add(std::vector<Notice>& notices, std::string_view kind, std::string text,
-         const std::optional<std::vector<std::string>>& sensors = {}) {
-  if (!text.empty())
-    notices.push_back({kind, std::move(text), sensors.value_or(std::vector<std::string>())});
+         const std::optional<std::vector<std::string>>& sensors) {
+  if (text.empty()) return;
+  notices.push_back({kind, std::move(text), sensors.value_or(std::vector<std::string>())});
+  if (sensors) notices.back().count = sensors->size();
+}
+
+void add_unnamed(std::vector<Notice>& notices, std::string_view kind, std::string text,
+                 std::size_t count) {
+  if (!text.empty()) notices.push_back({.kind = kind, .text = std::move(text), .count = count});
 }
 
 // Those that a picture and a span both have.
 void add_common(std::vector<Notice>& notices, Reader& reader, std::span<const Instant> instants,
                 const ReadOptions& options, std::span<const std::string> conditions,
                 Caller caller) {
-  add(notices, "lost",
-      describe_left_out(
-          spans_left_out(*reader.dataset(), instants.front(), instants.back(), options)));
+  const std::vector<LostSpan> lost =
+      spans_left_out(*reader.dataset(), instants.front(), instants.back(), options);
+  add_unnamed(notices, "lost", describe_left_out(lost), lost.size());
   const ReadOptions sources = sources_of(reader, instants.back(), options, conditions);
   const DoubtNotice doubt = find_doubt_notice(reader, instants, sources);
   add(notices, "in_doubt", doubt.text(), doubt.sensors);
@@ -46,8 +54,13 @@ std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
   const auto find = [&](const ReadOptions& own) {
     std::vector<Notice> notices;
     const GapNotice gaps =
-        find_gap_notice(reader, from, to, sources_of(reader, to, own, conditions));
-    add(notices, "start", find_start_notice(reader, from, own));
+        find_gap_notice(reader, from, to, sources_of(reader, to, own, conditions),
+                        caller == Caller::server ? 200ms : 1000ms);
+    if (const ErrorCode code = gaps.why_not.code;
+        caller == Caller::server && (code == ErrorCode::unstable || code == ErrorCode::unavailable))
+      return std::vector{Notice{.kind = "gaps", .text = gaps.text(), .stall = gaps.why_not}};
+    const std::vector<SensorId> cut = find_sensors_cut_at_start(reader, from, own);
+    add_unnamed(notices, "start", start_notice(reader, from, cut, own), cut.size());
     add(notices, "gaps", gaps.text(), gaps.sensors);
     add_common(notices, reader, std::array{from, to}, own, conditions, caller);
     return notices;
@@ -66,6 +79,20 @@ std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const R
   return notices;
 }
 
+std::vector<Notice> find_summary_notices(Reader& reader, Instant from, Instant to,
+                                         const ReadOptions& options, Caller caller) {
+  std::vector<Notice> notices;
+  const std::vector<std::string> corrected = find_later_angles(reader, to, options);
+  add(notices, "angles",
+      sentence_naming(corrected, fmt::format("had a later `sensors --angle`, which {} applies",
+                                             caller == Caller::command ? "--current-names"
+                                                                       : "`current_names`")),
+      corrected);
+  const RollupNotice old = find_rollup_notice(reader, from, to, options);
+  add(notices, "rollups", old.text(), old.sensors);
+  return notices;
+}
+
 std::vector<Notice> find_notices_beside_gaps(Reader& reader, Instant from, Instant to,
                                              const ReadOptions& options, Caller caller) {
   std::vector<Notice> notices;
@@ -76,7 +103,7 @@ std::vector<Notice> find_notices_beside_gaps(Reader& reader, Instant from, Insta
 std::vector<Notice> find_late_log_notices(const Reader& reader, Instant from, Instant to,
                                           const ReadOptions& options) {
   std::vector<Notice> notices;
-  add(notices, "lost", lost_entries_notice(reader, from));
+  add(notices, "lost", lost_entries_notice(reader, from), std::nullopt);
   const DoubtNotice doubt = find_late_doubts(*reader.dataset(), from, to, options);
   add(notices, "in_doubt", doubt.text(), doubt.sensors);
   return notices;

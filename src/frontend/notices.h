@@ -1,5 +1,5 @@
 // All that is said beside an answer: what it leaves out, and which of its values may be wrong. The
-// commands, Python and SQL say the same.
+// commands, HTTP, Python and SQL say the same.
 #pragma once
 
 #include <set>
@@ -13,10 +13,13 @@ struct Notice {
   std::string text;       // A sentence for people.
   // All that it is about. Empty if it names none, as when the check could not be made.
   std::vector<std::string> sensors;
+  std::optional<std::size_t> count;  // Of what it is about, unless the check could not be made.
+  std::optional<Error> stall;        // Only for a server: the span itself cannot be read now.
 };
 
-// Whose options a notice names: `--with-late`, or `with_late`.
-enum class Caller { command, library };
+// Whose options a notice names: `--with-late`, or `with_late`. A server looks before it
+// answers, so it spends less time, and stops at a stall.
+enum class Caller { command, library, server };
 
 // These never fail: the answer matters more. `conditions` are those of a read of events.
 std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
@@ -26,6 +29,10 @@ std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
 // The picture is one that this reader gave with these options.
 std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const ReadOptions& options,
                                  Caller caller);
+
+// Those that a summary has, besides its span's.
+std::vector<Notice> find_summary_notices(Reader& reader, Instant from, Instant to,
+                                         const ReadOptions& options, Caller caller);
 
 // For a listing of gaps, which has no row for a sensor whose records are all late.
 std::vector<Notice> find_notices_beside_gaps(Reader& reader, Instant from, Instant to,

@@ -5,6 +5,7 @@
 
 #include "base/fail.h"
 #include "base/host.h"
+#include "client/read_options.h"
 #include "text/time_text.h"
 
 namespace freezeframe {
@@ -49,10 +50,11 @@ Result<Instant> start_to_export(Reader& reader, Instant from, Instant to, ReadOp
 
 std::vector<SensorId> find_sensors_cut_at_start(Reader& reader, Instant from, ReadOptions options) {
   if (!std::exchange(options.derive, {}).empty()) options.channels.clear();
+  options.allows_unmatched = true;  // The names may have been others at the start.
   const Result<Picture> picture = reader.at(from, options);
   if (!picture || from <= beginning_of_time) return {};
-  options.filter = {};
-  std::vector<SensorId>& those = options.sensors.emplace();
+  options = reads::narrowed_to({}, std::move(options));
+  std::vector<SensorId>& those = *options.sensors;
   const Records& records = *picture->records;
   for (std::size_t row = 0; row < records.size(); ++row) {
     if (records.stamp[row] == from) those.push_back(records.sensor[row]);
@@ -63,11 +65,14 @@ std::vector<SensorId> find_sensors_cut_at_start(Reader& reader, Instant from, Re
 }
 
 std::string find_start_notice(Reader& reader, Instant from, const ReadOptions& options) {
-  ReadOptions those = options;
-  those.filter = {};
-  those.sensors = find_sensors_cut_at_start(reader, from, options);
-  if (those.sensors->empty()) return "";
-  const std::size_t count = those.sensors->size();
+  return start_notice(reader, from, find_sensors_cut_at_start(reader, from, options), options);
+}
+
+std::string start_notice(Reader& reader, Instant from, std::vector<SensorId> cut,
+                         const ReadOptions& options) {
+  const std::size_t count = cut.size();
+  if (count == 0) return "";
+  const ReadOptions those = reads::narrowed_to(std::move(cut), options);
   return fmt::format("{} a record exactly at the start, which is left out; {}",
                      count == 1 ? "1 sensor has" : fmt::format("{} sensors have", count),
                      has_expired(sensors_at(reader, from, those))

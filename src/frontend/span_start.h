@@ -17,4 +17,8 @@ std::vector<SensorId> find_sensors_cut_at_start(Reader& reader, Instant from, Re
 // A sentence for people about those, if there are any.
 std::string find_start_notice(Reader& reader, Instant from, const ReadOptions& options);
 
+// The same, for the sensors that were found to be cut.
+std::string start_notice(Reader& reader, Instant from, std::vector<SensorId> cut,
+                         const ReadOptions& options);
+
 }  // namespace freezeframe

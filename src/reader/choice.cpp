@@ -89,16 +89,18 @@ std::vector<SensorId> select(const Dataset& dataset, const Wanted& wanted) {
   return all;
 }
 
-Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& latest,
-                                         const Wanted& wanted) {
+Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Wanted& wanted) {
   if (wanted.ids) {
     return std::vector(wanted.ids->begin(),
                        std::ranges::lower_bound(*wanted.ids, SensorId(dataset.sensors.size())));
   }
   TRY(check_filter(dataset, wanted.filter));
   std::vector<SensorId> ids = select(dataset, wanted);
-  if (wanted.kin != Kin::none) ids = devices::with_kin(dataset, std::move(ids));
-  if (!ids.empty() || wanted.filter.takes_all()) return ids;
+  return wanted.kin != Kin::none ? devices::with_kin(dataset, std::move(ids)) : ids;
+}
+
+tl::unexpected<Error> no_sensor_matches(const Dataset& dataset, const Dataset& latest,
+                                        const Wanted& wanted) {
   // Later names may only reword a refusal.
   for (const std::string& glob : wanted.filter.globs) {
     const Sensor* named = dataset.find(glob) == nullptr ? latest.find(glob) : nullptr;
@@ -118,16 +120,26 @@ Result<std::vector<SensorId>> sensors_in(const Dataset& dataset, const Dataset& 
               dataset.name);
 }
 
-Result<std::vector<SensorId>> sensors_of_classes(const Dataset& dataset, const Dataset& latest,
+// Each of these steps notes the first part of the read that matches nothing, and goes on without
+// it.
+void note_unmatched(Choice& choice, const tl::unexpected<Error>& why) {
+  if (!choice.unmatched) choice.unmatched = why.value();
+}
+
+Result<std::vector<SensorId>> sensors_of_classes(Choice& choice, const Dataset& latest,
                                                  const Wanted& wanted) {
+  const Dataset& dataset = *choice.dataset;
   for (const std::string& name : wanted.classes) TRY(dataset.lateness_of_class(name));
-  std::vector<SensorId> ids = TRY(sensors_in(dataset, latest, wanted));
+  std::vector<SensorId> ids = TRY(sensors_in(dataset, wanted));
+  if (ids.empty() && !wanted.ids && !wanted.filter.takes_all())
+    note_unmatched(choice, no_sensor_matches(dataset, latest, wanted));
   if (wanted.classes.empty()) return ids;
   std::erase_if(ids,
                 [&](SensorId id) { return !dataset.was_in(wanted.classes, *dataset.find(id)); });
   if (ids.empty() && !wanted.filter.takes_all()) {
-    return fail(ErrorCode::not_found, "no sensor of class '{}' matches; `sensors` lists them",
-                fmt::join(wanted.classes, "' or '"));
+    note_unmatched(
+        choice, fail(ErrorCode::not_found, "no sensor of class '{}' matches; `sensors` lists them",
+                     fmt::join(wanted.classes, "' or '")));
   }
   CHECK(wanted.classes_at.has_value(), "a choice of classes has its instant");
   const ClassHistory::Roll roll = ClassHistory(latest).roll(wanted.classes, *wanted.classes_at);
@@ -147,13 +159,12 @@ Instant end_of_classes(const Dataset& dataset, Instant at) {
 }
 
 // Adds the sensors and the plan.
-Result<Choice> complete(Choice choice, const Dataset& latest, const Wanted& wanted) {
+void complete(Choice& choice, std::span<const SensorId> ids, const Wanted& wanted) {
   const DatasetPtr dataset = choice.dataset;
   std::vector<std::string> unmatched = wanted.channels;
   const Schema* last = nullptr;
   bool has_any = false;
-  for (const std::vector<SensorId> ids = TRY(sensors_of_classes(*dataset, latest, wanted));
-       const SensorId id : ids) {
+  for (const SensorId id : ids) {
     const Schema* schema = dataset->find(id)->schema.get();
     if (std::exchange(last, schema) != schema) {
       ChannelRun run{id, picks_of(*schema, wanted.channels)};
@@ -164,10 +175,11 @@ Result<Choice> complete(Choice choice, const Dataset& latest, const Wanted& want
     }
     if (has_any) choice.sensors.push_back(id);
   }
-  if (unmatched.empty()) return choice;
-  return fail(ErrorCode::not_found,
-              "none of those sensors has a channel that matches '{}'; `sensors` lists them",
-              fmt::join(unmatched, "' or '"));
+  if (unmatched.empty()) return;
+  note_unmatched(choice,
+                 fail(ErrorCode::not_found,
+                      "none of those sensors has a channel that matches '{}'; `sensors` lists them",
+                      fmt::join(unmatched, "' or '")));
 }
 
 }  // namespace
@@ -328,17 +340,20 @@ Result<ChoicePtr> Chooser::choose(const DatasetPtr& stored, Instant at, const Wa
     on_wish(wish);
     if (!lacking(*stored, wish).empty()) return directory::not_fetched();
   }
+  Choice made{.dataset = dataset,
+              .narrowed = narrowed,
+              .shown = wanted.counts ? narrowed : in_units(narrowed),
+              .unrecorded = wanted.unrecorded};
+  const std::vector<SensorId> ids = TRY(sensors_of_classes(made, *latest, wanted));
   if (!wanted.aliases.empty()) {
-    const Result<> fit = check_aliases(*stored, TRY(sensors_of_classes(*dataset, *latest, wanted)),
-                                       wanted.aliases, wanted.unrecorded);
+    const Result<> fit = check_aliases(*stored, ids, wanted.aliases, wanted.unrecorded);
+    if (!fit && fit.error().code != ErrorCode::not_found) return fail(fit.error());
     // A read by ids may be for a few of the sensors of another, which has matched them all.
-    if (!fit && !(wanted.ids && fit.error().code == ErrorCode::not_found)) return fail(fit.error());
+    if (!fit && !wanted.ids) note_unmatched(made, fail(fit.error()));
   }
-  const Choice begun{.dataset = dataset,
-                     .narrowed = narrowed,
-                     .shown = wanted.counts ? narrowed : in_units(narrowed),
-                     .unrecorded = wanted.unrecorded};
-  auto choice = std::make_shared<const Choice>(TRY(complete(begun, *latest, wanted)));
+  complete(made, ids, wanted);
+  if (made.unmatched && !wanted.allows_unmatched) return fail(*made.unmatched);
+  auto choice = std::make_shared<const Choice>(std::move(made));
   lock.lock();
   keep(chosen_, {wanted, choice});
   return choice;

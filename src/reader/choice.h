@@ -39,6 +39,7 @@ struct Wanted {
   Unrecorded unrecorded;
   Kin kin = Kin::none;
   std::optional<Instant> classes_at;
+  bool allows_unmatched = false;
   bool operator==(const Wanted&) const = default;
 };
 
@@ -51,12 +52,13 @@ Instant names_of(Instant at, const auto& asked) {
 }
 
 struct Choice {
-  DatasetPtr dataset;             // Its sensors have all their channels.
-  DatasetPtr narrowed;            // Here they have only those that are wanted.
-  std::vector<SensorId> sensors;  // Sorted. Each has a channel that is wanted, if any are named.
-  ChannelPlan plan;               // Those channels, and which of them are angles.
-  DatasetPtr shown;               // As `narrowed`, but with the channels as the caller gets them.
-  Unrecorded unrecorded;          // As in a Wanted.
+  DatasetPtr dataset;              // Its sensors have all their channels.
+  DatasetPtr narrowed;             // Here they have only those that are wanted.
+  std::vector<SensorId> sensors;   // Sorted. Each has a channel that is wanted, if any are named.
+  ChannelPlan plan;                // Those channels, and which of them are angles.
+  DatasetPtr shown;                // As `narrowed`, but with the channels as the caller gets them.
+  Unrecorded unrecorded;           // As in a Wanted.
+  std::optional<Error> unmatched;  // What would have failed it, if that was allowed.
 };
 using ChoicePtr = std::shared_ptr<const Choice>;
 
@@ -98,8 +100,8 @@ class Chooser {
   // That view, with its scaled channels in their units.
   DatasetPtr in_units(const DatasetPtr& view);
 
-  // Fails with `not_found` if nothing matches, and with `unavailable` if the catalogue does not
-  // hold all that might.
+  // Fails with `not_found` if a part matches nothing and that is not allowed, and with
+  // `unavailable` if the catalogue does not hold all that might.
   Result<ChoicePtr> choose(const DatasetPtr& stored, Instant at, const Wanted& wanted);
 
   // Set it before any choice, if the catalogue holds only some sensors. It is told what each needs.

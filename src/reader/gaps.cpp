@@ -12,12 +12,6 @@
 namespace freezeframe::reads {
 namespace {
 
-// A report is missed once it is half a period overdue, which is also when a picture says `stale`.
-Duration step_max_of(const Sensor& sensor) {
-  const double nanos = 1.5e9 / sensor.timing.rate;
-  return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
-}
-
 std::vector<Paced> paces_of(const Sensor& sensor) {
   return sensor.timing.rate > 0 ? paces_in(sensor.tags) : std::vector<Paced>();
 }
@@ -56,6 +50,12 @@ std::vector<Silence> joined(std::vector<Silence> silences) {
 }
 
 }  // namespace
+
+// A report is missed once it is half a period overdue, which is also when a picture says `stale`.
+Duration step_max_of(const Sensor& sensor) {
+  const double nanos = 1.5e9 / sensor.timing.rate;
+  return nanos < 1e18 ? Duration(static_cast<std::int64_t>(nanos)) : any_step;
+}
 
 GapFinder::GapFinder(const Dataset& dataset, std::vector<SensorId> sensors, Instant from,
                      Instant to, std::vector<std::string> classes)

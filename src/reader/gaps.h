@@ -12,6 +12,9 @@ namespace freezeframe::reads {
 // A list longer than this is refused: 130 MB.
 constexpr std::size_t gaps_max = 1 << 22;
 
+// Two of its records that are further apart have a gap between them.
+Duration step_max_of(const Sensor& sensor);
+
 // A time in which a sensor with no rate had no gateway, as its group remembers it. It is not cut to
 // any span. It begins at the gateway's last seal, which the sensor's records can be far ahead of.
 struct Silence {

@@ -117,7 +117,8 @@ void Matcher::match(Wanted wanted, Instant at, const ReadTerms& terms, Done done
       std::make_shared<Match>(std::move(wanted), at, revision, terms, std::move(done));
   update(*match);
   const Result<ChoicePtr>& choice = match->choice;
-  if (choice && !lacks_a_name(*(*choice)->dataset, match->wanted)) return ask_groups(match);
+  const bool lacks_a_part = !choice || ((*choice)->unmatched && !match->wanted.ids);
+  if (!lacks_a_part && !lacks_a_name(*(*choice)->dataset, match->wanted)) return ask_groups(match);
   if (is_rehearsal(terms.ahead)) return match->done(catalog_too_old());
   // No group knows of a sensor that has no record yet.
   gatherer_.dispatcher().refresh([this, match] {

@@ -11,7 +11,6 @@
 #include "runtime/threads.h"
 #include "text/json_line.h"
 #include "text/time_text.h"
-#include "web/prometheus/messages.h"
 
 namespace freezeframe::web {
 namespace {
@@ -106,6 +105,22 @@ Result<> log_request(const Request& request) {
   if (takes_line_protocol(request.path))
     query.erase("p");  // A password that is meant for InfluxDB.
   return write_line(request, "request", {{"query", query}}) ? Result<>() : fail_to_log();
+}
+
+Result<> log_selectors(const Request& request, std::span<const prometheus::Selector> selectors) {
+  constexpr std::array operators{"=", "!=", "=~", "!~"};
+  const auto instant = [](prometheus::Millis at) {
+    return format_instant(Instant(std::chrono::milliseconds(at)));
+  };
+  Json listed = Json::array();
+  for (const prometheus::Selector& selector : selectors) {
+    Json matchers = Json::array();
+    for (const auto& [kind, label, value] : selector.matchers)
+      matchers.push_back(label + operators.at(static_cast<std::size_t>(kind)) + value);
+    listed.push_back(
+        {{"matchers", matchers}, {"from", instant(selector.start)}, {"to", instant(selector.end)}});
+  }
+  return write_line(request, "selectors", {{"selectors", listed}}) ? Result<>() : fail_to_log();
 }
 
 // A load balancer sends no reads to an unhealthy server, so this tries a line of its own.

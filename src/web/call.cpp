@@ -73,7 +73,7 @@ Result<Read> Call::take_read(Shape shape, const std::vector<std::string>& instan
                 "the names of aliases and derived channels may have {} bytes in all",
                 new_name_bytes_max);
   read.reader = TRY(reader_of(dataset, read.options.classes));
-  if (shape != Shape::object && !guest) {
+  if (shape != Shape::object && shape != Shape::series && !guest) {
     read.options = read.reader->with_read_classes(std::move(read.options));
     if (const auto names = classes_left_out(*read.reader, read.options); !names.empty())
       response.headers.emplace_back("Freezeframe-Classes-Left-Out", std::to_string(names.size()));

@@ -25,11 +25,13 @@ enum class Shape {
   rows,           // Lines of json, csv or arrow.
   rejected_rows,  // The same, of a span that need not be stable.
   endless_rows,   // Lines of json, or csv.
+  series,         // For Prometheus, which shows no header, so no class is left out unasked.
   object,         // json or csv.
 };
 
 struct Call {
   Site& site;
+  const Request& request;
   Query query;
   Response& response;
   std::optional<Guest> guest;

@@ -5,6 +5,7 @@
 #include "export/zip.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/span_start.h"
+#include "web/notice_headers.h"
 #include "web/routes.h"
 
 namespace freezeframe::web {
@@ -52,7 +53,6 @@ Result<> serve_export(Call& call) {
   const Allowance::Share turn = TRY(call.site.exports_in_progress.take(call.response.guest_name));
   const Files files = TRY(files_of(read, line_frequency));
   TRY(add_span_headers(read, call.response));
-  add_notice_headers(read, call.response);
   call.response.type = "application/zip";
   return write_zip(files, std::bind_front(&Response::write, &call.response));
 }

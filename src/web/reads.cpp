@@ -1,14 +1,9 @@
 // The pages that give the same bytes as the commands of their names.
 #include "frontend/answer_output.h"
-#include "frontend/doubt_notice.h"
-#include "frontend/gap_notice.h"
-#include "frontend/late_notice.h"
 #include "frontend/lost_notice.h"
 #include "frontend/matrix_output.h"
-#include "frontend/rollup_notice.h"
-#include "frontend/sources.h"
-#include "frontend/span_start.h"
 #include "text/digest_printer.h"
+#include "web/notice_headers.h"
 #include "web/read_arguments.h"
 #include "web/routes.h"
 #include "wire/records_encoding.h"
@@ -26,50 +21,13 @@ Result<> refuse_late_view(const Query& query) {
   return fail(ErrorCode::usage, "this page takes none of `with_late`, `revision` and `derive`");
 }
 
-void add_lost_header(const LostNotice& notice, Response& response) {
-  if (notice.sensors && notice.sensors->empty()) return;
-  response.headers.emplace_back(
-      "Freezeframe-Sensors-Out-Of-Date",
-      notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
-}
-
 }  // namespace
-
-// A header goes before the answer, so little time is spent on it. A span that is not stable fails
-// here, so that it is not waited for twice.
-Result<> add_span_headers(const Read& read, Response& response) {
-  const GapNotice notice = find_gap_notice(*read.reader, read.instants[0], read.instants[1],
-                                           read.options, std::chrono::milliseconds(200));
-  if (notice.why_not.code == ErrorCode::unstable || notice.why_not.code == ErrorCode::unavailable)
-    return fail(notice.why_not);
-  response.headers.emplace_back(
-      "Freezeframe-Sensors-With-Gaps",
-      notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
-  const auto cut = find_sensors_cut_at_start(*read.reader, read.instants[0], read.options);
-  response.headers.emplace_back("Freezeframe-Sensors-Cut-At-Start", std::to_string(cut.size()));
-  return {};
-}
-
-void add_notice_headers(const Read& read, Response& response) {
-  if (const auto lost = spans_left_out(*read.reader->dataset(), read.instants.front(),
-                                       read.instants.back(), read.options);
-      !lost.empty())
-    response.headers.emplace_back("Freezeframe-Lost-Spans", std::to_string(lost.size()));
-  const LateNotice notice = find_late_notice(*read.reader, read.instants, read.options);
-  response.headers.emplace_back(
-      "Freezeframe-Sensors-With-Late-Records",
-      notice.sensors ? std::to_string(notice.sensors->size()) : "unknown");
-  const DoubtNotice doubt = find_doubt_notice(*read.reader, read.instants, read.options);
-  response.headers.emplace_back("Freezeframe-Sensors-In-Doubt",
-                                doubt.sensors ? std::to_string(doubt.sensors->size()) : "unknown");
-}
 
 Result<> serve_at(Call& call) {
   const bool is_long = TRY(call.query.take_flag("long"));
   const Read read = TRY(call.take_read(Shape::picture, {"t"}));
   const Picture picture = TRY(read.reader->at(read.instants[0], read.options));
-  add_notice_headers(read, call.response);
-  add_lost_header(find_lost_notice(*read.reader, picture, read.options), call.response);
+  add_picture_headers(read, picture, call.response);
   if (!read.raw) return output_of(read, call.response, is_long).picture(picture);
   if (is_long) return fail(ErrorCode::usage, "a raw picture cannot be long");
   Bytes bytes;
@@ -85,11 +43,10 @@ Result<> serve_range(Call& call) {
       TRY(parse_matrix_rate(call.query.take("rate"), step.has_value(), is_long));
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_span_headers(read, call.response));
-  add_notice_headers(read, call.response);
   if (step) {
-    add_lost_header(
-        find_lost_notice(*read.reader, read.instants[0], read.instants[1], *step, read.options),
-        call.response);
+    const LostNotice lost =
+        find_lost_notice(*read.reader, read.instants[0], read.instants[1], *step, read.options);
+    add_count_of("Out-Of-Date", lost.sensors, call.response);
   }
   const AnswerOutput output = output_of(read, call.response, is_long);
   TRY(step   ? output.pictures(read.instants[0], read.instants[1], *step)
@@ -106,8 +63,7 @@ Result<> serve_late(Call& call) {
   if (!call.query.has("t0") && !call.query.has("t1")) ends.clear();
   Read read = TRY(call.take_read(Shape::rejected_rows, ends));
   if (ends.empty()) read.instants = {beginning_of_time, end_of_time - 1ns};
-  if (!lost_entries_notice(*read.reader, read.instants[0]).empty())
-    call.response.headers.emplace_back("Freezeframe-Entries-May-Be-Lost", "true");
+  add_late_log_headers(read, call.response);
   return output_of(read, call.response, is_long)
       .rejected(read.instants[0], read.instants[1], every_reason);
 }
@@ -118,14 +74,7 @@ Result<> serve_summary(Call& call) {
   if (step && points) return fail(ErrorCode::usage, "give either `points` or `every`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   TRY(add_span_headers(read, call.response));
-  add_notice_headers(read, call.response);
-  const RollupNotice old =
-      find_rollup_notice(*read.reader, read.instants[0], read.instants[1], read.options);
-  if (!old.text().empty()) {
-    call.response.headers.emplace_back(
-        "Freezeframe-Sensors-With-Old-Rollups",
-        old.sensors ? std::to_string(old.sensors->size()) : "unknown");
-  }
+  add_summary_headers(read, call.response);
   return output_of(read, call.response)
       .summary(read.instants[0], read.instants[1], points.value_or(1), step);
 }
@@ -134,7 +83,7 @@ Result<> serve_gaps(Call& call) {
   if (call.query.has("derive")) return fail(ErrorCode::usage, "this page takes no `derive`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
   const Gaps found = TRY(read.reader->gaps(read.instants[0], read.instants[1], read.options));
-  add_notice_headers(read, call.response);
+  add_headers_beside_gaps(read, call.response);
   return output_of(read, call.response).gaps(found);
 }
 
@@ -145,12 +94,7 @@ Result<> serve_events(Call& call) {
   if (ranks && conditions.size() != 1)
     return fail(ErrorCode::usage, "`rank` needs just one `where`");
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}, conditions));
-  Read sources;
-  sources.reader = read.reader;
-  sources.instants = read.instants;
-  sources.options = sources_of(*read.reader, read.instants[1], read.options, conditions);
-  TRY(add_span_headers(sources, call.response));
-  add_notice_headers(sources, call.response);
+  TRY(add_span_headers(read, call.response, conditions));
   const AnswerOutput output = output_of(read, call.response);
   if (ranks) return output.ranking(read.instants[0], read.instants[1], conditions[0]);
   TRY(output.events(read.instants[0], read.instants[1], conditions));

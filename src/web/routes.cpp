@@ -94,7 +94,7 @@ Result<> answer(const Request& request, Call& call) {
 Result<> route(Site& site, const Request& request, Response& response) {
   ++site.counts.requests;
   TRY(request.path == "/healthz" ? check_log(request) : log_request(request));
-  Call call{site, Query(request), response};
+  Call call{site, request, Query(request), response};
   if (request.client && !request.client->sensors.empty()) {
     call.guest.emplace(request.client->sensors);
     response.guest_name = request.client->name;

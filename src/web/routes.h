@@ -10,8 +10,6 @@ namespace freezeframe::web {
 Result<> route(Site& site, const Request& request, Response& response);
 
 // reads.cpp
-Result<> add_span_headers(const Read& read, Response& response);
-void add_notice_headers(const Read& read, Response& response);
 Result<> serve_at(Call& call);
 Result<> serve_range(Call& call);
 Result<> serve_late(Call& call);

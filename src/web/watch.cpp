@@ -3,12 +3,29 @@
 
 #include "frontend/follow_events.h"
 #include "frontend/report_stream.h"
+#include "frontend/silences_in_series.h"
 #include "runtime/clock.h"
 #include "text/event_printer.h"
+#include "text/json_line.h"
 #include "text/picture_series.h"
+#include "web/notice_headers.h"
 #include "web/routes.h"
 
 namespace freezeframe::web {
+namespace {
+
+// The headers have long been sent, so the picture's own line of JSON has them.
+Result<> write_with_notices(std::string_view line, std::vector<std::string> notices,
+                            Response& response) {
+  std::erase(notices, "");
+  if (notices.empty()) return response.write(line);
+  std::string list = json_line(nlohmann::json(notices));
+  list.pop_back();
+  return response.write(
+      fmt::format("{}, \"notices\": {}}}\n", line.substr(0, line.rfind('}')), list));
+}
+
+}  // namespace
 
 Result<> serve_watch(Call& call) {
   ReportStream::Options options{.gives_up = call.query.has("wait")};
@@ -32,11 +49,23 @@ Result<> serve_watch(Call& call) {
     if (call.response.client_has_gone()) return fail(ErrorCode::failed, "the client has gone");
     return {};
   };
+  DoubtsInSeries doubts;
+  SilencesInSeries silences(*read.reader, read.options);
   for (unsigned sent = 0; !count || sent < *count; ++sent) {
     const std::optional<TimedPicture> report = TRY(stream.next(while_wanted));
     if (!report) break;
     const std::string_view text = TRY(series.print(report->picture));
-    TRY(call.response.write(text));
+    const Picture& picture = report->picture;
+    if (sent == 0) add_picture_headers(read, picture, call.response);
+    if (read.raw || read.notation != Notation::json) {
+      TRY(call.response.write(text));
+    } else {
+      std::vector<std::string> news{
+          doubts.news_in(picture.at, *picture.records, read.reader->dataset()),
+          silences.news_through(picture.at).text()};
+      if (sent + 1 == count) news.push_back(silences.last_news().text());
+      TRY(write_with_notices(text, std::move(news), call.response));
+    }
     TRY(call.response.flush());
   }
   return {};

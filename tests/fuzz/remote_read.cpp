@@ -23,7 +23,7 @@ void check_request(std::string_view body) {
   for (const Selector& selector : parse_request(body).value_or(std::vector<Selector>())) {
     const auto matched = match_channels(view, selector.matchers);
     CHECK(!matched || matched->size() <= 1, "a channel is one series");
-    const Plan plan = plan_for(selector, 5);
+    const Plan plan = plan_for(selector, 5, true);
     CHECK(plan.start >= selector.start && plan.end <= selector.end, "it keeps to its span");
     if (!plan.steps) continue;
     const std::int64_t count = plan.steps->count_through(plan.end);

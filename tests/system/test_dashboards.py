@@ -1,74 +1,17 @@
 """A real Prometheus answers its queries from `serve`, by remote read."""
 
-import contextlib
-import http.client
-import json
 import shutil
-import subprocess
-from collections.abc import Iterator
-from typing import Any
-from urllib.parse import urlencode
+import time
 
+import numpy as np
 import pytest
 from harness import PATIENCE_S, Cluster, eventually
+from prometheus import START, START_S, prometheus_of
 from python_package import freezeframe as ff
 from served import PORT, Site, TlsSite
-from usage import MS, SECOND, MakeCluster, nanos, record, write
+from usage import MS, SECOND, MakeCluster, nanos, record, save, write
 
 pytestmark = pytest.mark.skipif(not shutil.which("prometheus"), reason="needs Prometheus")
-
-START_S = 1_700_000_000
-START = START_S * SECOND
-OWN_PORT = 7390
-
-
-class Prometheus:
-    def __init__(self, host: str) -> None:
-        self.host = host
-
-    def get(self, target: str) -> tuple[int, bytes]:
-        with contextlib.closing(
-                http.client.HTTPConnection(self.host, OWN_PORT, timeout=PATIENCE_S)) as connection:
-            connection.request("GET", target)
-            response = connection.getresponse()
-            return response.status, response.read()
-
-    def is_ready(self) -> bool:
-        with contextlib.suppress(OSError):
-            return self.get("/-/ready")[0] == 200
-        return False
-
-    def ask(self, page: str, **query: object) -> Any:
-        answer = json.loads(self.get(f"/api/v1/{page}?{urlencode(query)}")[1])
-        assert answer["status"] == "success" and "warnings" not in answer, answer
-        return answer["data"]
-
-    def at(self, query: str, time_s: object) -> dict[str, float]:
-        """By sensor."""
-        return {each["metric"]["sensor"]: float(each["value"][1])
-                for each in self.ask("query", query=query, time=time_s)["result"]}
-
-    def steps(self, query: str, start_s: float, end_s: float, step: str) -> dict[int, float]:
-        """The one series, by the milliseconds since START."""
-        [series] = self.ask("query_range", query=query, start=start_s, end=end_s,
-                            step=step)["result"]
-        return {round((at - START_S) * 1000): float(value) for at, value in series["values"]}
-
-
-@contextlib.contextmanager
-def prometheus_of(cluster: Cluster, url: str, **settings: object) -> Iterator[Prometheus]:
-    file = cluster.dir / "prometheus.yml"
-    file.write_text(json.dumps({"remote_read": [{"url": url, "read_recent": True, **settings}]}))
-    env = {name: value for name, value in cluster.env.items() if "proxy" not in name.lower()}
-    with subprocess.Popen(["prometheus", f"--config.file={file}", "--log.level=warn",
-                           f"--storage.tsdb.path={cluster.dir / 'prometheus'}",
-                           f"--web.listen-address={cluster.host}:{OWN_PORT}"], env=env) as process:
-        try:
-            prometheus = Prometheus(cluster.host)
-            eventually(prometheus.is_ready, PATIENCE_S)
-            yield prometheus
-        finally:
-            process.kill()
 
 
 def test_queries_have_the_stored_values(trio: Cluster) -> None:
@@ -137,11 +80,15 @@ def test_a_guest_sees_only_the_final_values_of_its_sensors(make_cluster: MakeClu
         assert prometheus.ask("series", **{"match[]": "v"}) == [
             {"__name__": "v", "sensor": "tie/a"}]
         for query in ("v", "abs(v)"):
-            assert len(prometheus.steps(query, after_s, after_s + 290, "290s")) == 1
+            assert len(prometheus.steps(query, after_s, after_s, "290s")) == 1
+            assert "unstable" in prometheus.refusal("query_range", query=query, start=after_s,
+                                                    end=after_s + 290, step="290s")
     eventually(lambda: any(line.get("page") == "/api/v1/read" for line in site.log))
+    eventually(lambda: any(line["who"] == "nora" and "sensor=secret" in selector["matchers"]
+                           for line in site.log for selector in line.get("selectors", [])))
 
 
-def test_what_has_expired_has_no_value(trio: Cluster) -> None:
+def test_a_query_that_needs_expired_records_is_refused(trio: Cluster) -> None:
     trio("dataset", "set", "live", "--retention", "2s", "--yes")
     [old] = write(trio, record("a", 1))
     eventually(lambda: trio("at", old["stamp"], expect=None).returncode == 4, PATIENCE_S)
@@ -151,5 +98,57 @@ def test_what_has_expired_has_no_value(trio: Cluster) -> None:
     trio("at", f"@{new_s * SECOND}", "--wait", "60s")
     with prometheus_of(trio, f"{Site(trio).url}api/v1/read?wait=50s&thinned=true") as prometheus:
         assert prometheus.at("last_over_time(v[1h])", new_s) == {"a": 2}
-        assert prometheus.steps("v", old_s, new_s, f"{new_s - old_s}s") == {
-            (new_s - START_S) * 1000: 2}
+        assert prometheus.at("v", new_s) == {"a": 2}
+        assert prometheus.steps("abs(v)", new_s, new_s, "1s") == {(new_s - START_S) * 1000: 2}
+        assert "expired" in prometheus.refusal("query", query="min_over_time(v[1h])", time=new_s)
+        for query in "v", "abs(v)":
+            assert "expired" in prometheus.refusal("query_range", query=query, start=old_s,
+                                                   end=new_s, step=f"{new_s - old_s}s")
+
+
+def test_a_stall_refuses_a_query_whose_answer_could_change(trio: Cluster) -> None:
+    trio("at", save(trio, "bus", 229), "--wait", "60s")
+    with prometheus_of(trio, f"{Site(trio).url}api/v1/read") as prometheus:
+        eventually(lambda: b"229" in prometheus.get("/api/v1/query?query=v")[1])
+        with trio.paused(0), trio.paused(1):
+            at_s = round(time.time() + 0.5, 3)
+            for query in "min_over_time(v[1m])", "min_over_time((v - 1)[1m:1s])", "v":
+                assert "unstable" in prometheus.refusal("query", query=query, time=at_s)
+
+
+def test_a_query_has_just_the_series_that_it_selects(trio: Cluster) -> None:
+    """Whatever the other sensors' classes and channels, and though one has no record."""
+    trio("dataset", "set", "live", "--class", "scada", "--lateness", "1500ms")
+    trio("sensors", "planned", "--add", "tripped")
+    write(trio, {"sensor": "pmu", "values": {"hertz": 50.25}})
+    write(trio, record("bus", 229), args=("--class", "scada"))
+    trio("dataset", "set", "live", "--read-classes", "default")
+    at_s = time.time_ns() // SECOND + 1
+    trio("at", f"@{at_s * SECOND}", "--sensors", "bus", "--sensors", "pmu", "--wait", "60s")
+    site = Site(trio)
+    for derive in "", "&derive=deviation%3Dhertz-50":
+        with prometheus_of(trio, f"{site.url}api/v1/read?wait=50s{derive}") as prometheus:
+            assert prometheus.at('last_over_time(v{sensor="bus"}[1m])', at_s) == {"bus": 229}
+            assert prometheus.at('{__name__=~"v|hertz|tripped"}', at_s) == {"bus": 229,
+                                                                            "pmu": 50.25}
+            assert prometheus.at("tripped", at_s) == {}
+            assert prometheus.at("deviation", at_s) == ({"pmu": 0.25} if derive else {})
+
+
+def test_fast_sensors_keep_their_peaks_and_fit_an_instant_query(trio: Cluster) -> None:
+    trio("dataset", "create", "d", "--archive")
+    channels = [f"c{n}" for n in range(40)]
+    with ff.connect(trio.file, warn=False).writer(dataset="d") as writer:
+        writer.declare("wave", {"va": "float32"}, rate=4000)
+        writer.append_many("wave", {"va": np.array([1, 9, -9, 2] * 100, "f4")},
+                           time=START + np.arange(1, 401) * 250_000)
+        writer.declare("bay", dict.fromkeys(channels, "float32"), rate=1000)
+        writer.append_many("bay", dict.fromkeys(channels, np.ones(300_000, "f4")),
+                           time=START + np.arange(1, 300_001) * MS)
+    trio("dataset", "finish", "d")
+    with prometheus_of(trio, f"{Site(trio).url}api/v1/read?dataset=d") as prometheus:
+        assert prometheus.at("max_over_time(va[1m])", START_S + 1) == {"wave": 9}
+        assert prometheus.at("min_over_time(va[1m])", START_S + 1) == {"wave": -9}
+        assert prometheus.at('sum by (sensor) ({sensor="bay"})', START_S + 300) == {"bay": 40}
+        assert "thinned=true" in prometheus.refusal(
+            "query_range", query='{sensor="bay"}', start=START_S, end=START_S + 300, step="10s")

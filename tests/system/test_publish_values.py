@@ -43,6 +43,14 @@ def test_a_fast_sensor_that_is_off_the_frames_times_is_not_absent(trio: Cluster)
     assert sent[1:] == [(0, n) for n in range(19)]
 
 
+def test_a_corrected_angle_is_sent_in_its_phasor(trio: Cluster) -> None:
+    (path := trio.dir / "bay.csv").write_text(f"time,V.mag [V],V.angle\n{NOON * 1000},230,90\n")
+    trio("import", path, "--dataset", "bay")
+    trio("sensors", "bay", "--dataset", "bay", "--angle", "V.angle=deg")
+    _, [part] = replayed(trio, "--nominal-hz", 50, "--current-names")
+    assert part.phasors == pytest.approx([230, math.pi / 2])
+
+
 def test_no_nominal_frequency_is_made_up(trio: Cluster) -> None:
     load_at(trio, RATE, 3)
     assert "--nominal-hz" in refusal(trio, "--dataset", "bay")

@@ -104,3 +104,27 @@ def test_an_integer_beside_a_null_is_not_rounded(trio: Cluster) -> None:
         writer.declare("meter", {"v": "float64"})
         with pytest.raises(ff.Invalid, match="round"):
             writer.append_many("meter", {"v": column})
+
+
+def test_an_instant_means_what_it_does_to_the_store(trio: Cluster) -> None:
+    pandas = pytest.importorskip("pandas")
+    trip = "2021-01-01T12:00:01.185999989Z"
+    import_text(trio, "relay.csv", f"time,tripped\n2021-01-01T12:00:00Z,false\n{trip},true\n",
+                "--dataset", "fault", "--rate", 0)
+    store = ff.connect(trio.file, tz="Asia/Tokyo")
+    exact = pandas.Timestamp(trip)
+    local = exact.tz_convert("Asia/Tokyo")
+    for at, tripped in ((exact, True), (local, True), (local.tz_localize(None), True),
+                        (exact - pandas.Timedelta(1), False), (exact.to_datetime64(), True),
+                        (np.datetime64("2021-01-01T12:00:02"), True),
+                        ("2021-01-01 21:00:00.5", False)):
+        assert store.at(at, dataset="fault")["tripped"].tolist() == [tripped]
+        for mark, parameters in ("?", [at]), ("$at", {"at": at}):
+            assert store.sql(f"select tripped from freezeframe_at({mark}, dataset := 'fault')",
+                             parameters).fetchall() == [(tripped,)], at
+    whole = "freezeframe_range(date '2021-01-01', date '2021-01-03', dataset := 'fault')"
+    assert store.sql(f"select tripped from {whole} where stamp = ?",
+                     [exact]).fetchall() == [(True,)]
+    # The functions' own instants are in UTC.
+    assert store.sql(f"select tripped from freezeframe_at(timestamp_ns '{trip}', "
+                     "dataset := 'fault')").fetchall() == [(True,)]

@@ -9,6 +9,7 @@ import pandas
 import pytest
 from harness import Cluster
 from python_package import freezeframe as ff
+from served import Site
 from usage import MS, SECOND, archived, import_text, nanos, now, record, rows, write
 
 START = 1_700_000_000 * SECOND
@@ -68,6 +69,11 @@ def test_a_live_channel_becomes_an_angle_and_stays_one(trio: Cluster) -> None:
     assert means(trio, "now") == [-179]
     assert means(trio, "now", "--alias", "w=v", "--channels", "w") == [-179]
     assert means(trio, earlier) == [1]
+    assert trio.json("sensors", "bay", "--json")["sensors"][0]["channels"][0]["unit"] == "deg"
+    with pytest.warns(ff.DataWarning, match="had a later `sensors --angle`"):
+        ff.connect(trio.file).summary(1, earlier)
+    assert Site(trio).headers("summary", t0="@1", t1=earlier)[
+        "Freezeframe-Sensors-With-Later-Angles"] == "1"
     trio("sensors", "bay", "--angle", "v=none")
     assert means(trio, "now") == [1]
 

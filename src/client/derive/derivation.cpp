@@ -157,7 +157,7 @@ Result<DerivationPtr> Derivation::of(const Dataset& given, std::span<const Senso
   if (left_out > 1) made->misfit->message.insert(0, fmt::format("with {} more, ", left_out - 1));
   if (const Result<> used = planner.check_all_used(); !used) made->unused = used.error();
   if (first_refusal && made->sensors.empty()) made->unused = first_refusal;
-  if (made->unused && !latitude.follows) return fail(*made->unused);
+  if (made->unused && !latitude.follows && !latitude.allows_unused) return fail(*made->unused);
   made->dataset = std::move(dataset);
   made->references = std::move(planner.references.all);
   for (const Reference& each : made->references) {
@@ -192,7 +192,7 @@ std::vector<SensorId> Derivation::with_references(std::vector<SensorId> some) co
 std::vector<SensorId> Derivation::states() const {
   std::vector<SensorId> found;
   for (const Reference& each : references) {
-    if (!each.stale_after) found.push_back(each.sensor);
+    if (each.needs_a_picture()) found.push_back(each.sensor);
   }
   return found;
 }

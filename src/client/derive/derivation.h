@@ -23,6 +23,7 @@ struct Latitude {
   // sensor by a name that it has given up, and that no other has taken.
   bool follows = false;
   bool leaves_out_misfits = false;
+  bool allows_unused = false;  // A definition or a glob may fit none of the sensors.
 };
 
 // It never changes, so threads may share it.
@@ -52,7 +53,8 @@ struct Derivation {
   // Those sensors, which are sorted, with the ones that they refer to.
   std::vector<SensorId> with_references(std::vector<SensorId> some) const;
 
-  // Those that are referred to and have no rate, so that their latest record may have any age.
+  // Those that are referred to and are slow or have no rate, so that their latest record may be
+  // older than what is read.
   std::vector<SensorId> states() const;
 
   std::shared_ptr<const Dataset> dataset;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "devices/timing.h"
+#include "reader/schedule.h"
 
 namespace freezeframe::devices::timing {
 
@@ -10,11 +11,8 @@ namespace freezeframe::devices::timing {
 // Devices round their times by no more.
 constexpr Duration same_report = 1ms;
 
-// Reports a second. A faster device's times could not be rounded so.
-constexpr double rounding_rate_max = 250;
-
-// A frame's time is in microseconds.
-constexpr Duration same_instant = 1us;
+constexpr double rounding_rate_max = reads::ReportSchedule::rounding_rate_max;
+constexpr Duration same_instant = reads::ReportSchedule::same_instant;
 
 // Two frequencies that are further apart show no rate of change, unless reports are as rare.
 constexpr Duration rocof_span_max = 2s;

@@ -18,10 +18,10 @@ Result<Backlogs> backlogs_logged(Reader& reader, const Trigger& trigger, Instant
   ReadOptions options{.filter = trigger.filter,
                       .wait = timing::patience,
                       .derive = trigger.derive,
-                      .classes = trigger.classes};
+                      .classes = trigger.classes,
+                      .allows_unmatched = true};
   const Result<reads::ChoicePtr> watched = ReaderInside::of(reader).choose_for_conditions(
       through, options, {&trigger.condition, 1}, reads::Kin::all);
-  if (!watched && watched.error().code == ErrorCode::not_found) return {};
   options.sensors = TRY(watched)->sensors;
   if (options.sensors->empty()) return {};
   options.derive.clear();

@@ -16,13 +16,20 @@ struct Steps {
 };
 
 struct Plan {
+  enum class Keeps : std::uint8_t { last, greatest, least };
+
   Millis start = 0;  // Both are included.
   Millis end = 0;
   bool is_for_labels = false;  // It needs no sample.
   std::optional<Steps> steps;  // With none, it needs every record.
+  bool has_range = false;      // As in `frequency[1m]`. Stale markers are then passed over.
+  Keeps keeps = Keeps::last;   // Of several values in one millisecond.
+  // If there is one, then of the samples up to it only the latest counts.
+  std::optional<Millis> first_evaluated;
+  bool is_of_one_instant = false;
 };
 
-// `lookback` is Prometheus's `--query.lookback-delta`. With none, nothing is thinned.
-Plan plan_for(const Selector& selector, std::optional<Millis> lookback);
+// `lookback` is Prometheus's `--query.lookback-delta`.
+Plan plan_for(const Selector& selector, Millis lookback, bool thins);
 
 }  // namespace freezeframe::web::prometheus

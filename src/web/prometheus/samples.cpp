@@ -5,7 +5,7 @@
 #include "base/glob.h"
 #include "client/latest_numbers.h"
 #include "client/picture_sequence.h"
-#include "freezeframe/extent.h"
+#include "client/read_options.h"
 #include "runtime/clock.h"
 
 namespace freezeframe::web::prometheus {
@@ -19,10 +19,6 @@ constexpr std::int64_t pictures_max = 100'000;
 // Past so many names, it is quicker to read every channel.
 constexpr std::size_t named_channels_max = 100;
 
-// The retention moves on while a span's oldest records are read. Each further try leaves it more.
-constexpr std::array<Duration, 4> leads_on_retention{
-    Duration(), std::chrono::seconds(1), std::chrono::seconds(8), std::chrono::seconds(64)};
-
 constexpr Millis never = INT64_MAX;
 
 Instant instant_at(Millis at) { return Instant(milliseconds(at)); }
@@ -33,11 +29,6 @@ Millis ceil_ms(Instant at) {
   return std::chrono::ceil<milliseconds>(at.time_since_epoch()).count();
 }
 
-template <class T>
-bool fails_as(ErrorCode code, const Result<T>& result) {
-  return !result && result.error().code == code;
-}
-
 void narrow_to(const std::vector<MatchedChannel>& matched, ReadOptions& options) {
   std::vector<SensorId> sensors;
   std::set<std::string> names;
@@ -45,28 +36,18 @@ void narrow_to(const std::vector<MatchedChannel>& matched, ReadOptions& options)
     if (sensors.empty() || sensors.back() != each.sensor) sensors.push_back(each.sensor);
     names.insert(each.channel);
   }
-  options.sensors = std::move(sensors);
-  options.filter = {};
+  options = reads::narrowed_to(std::move(sensors), std::move(options));
   if (names.size() <= named_channels_max && std::ranges::none_of(names, is_pattern))
     options.channels.assign(names.begin(), names.end());
 }
 
-// A panel's span ends at the present, which is final a moment later.
-Result<Instant> await_frontier(Reader& reader, const ReadOptions& options, Instant end) {
-  const Instant stable = std::min(TRY(reader.stable(options)), end_of_time - Duration(1));
-  const Instant wanted = std::min(end, wall_now());
-  if (stable >= wanted) return stable;
-  const Result<Picture> picture = reader.at(wanted, options);
-  if (picture) return wanted;
-  return fails_as(ErrorCode::unstable, picture) ? reader.stable(options) : fail(picture.error());
-}
-
 class Sampler {
  public:
-  Sampler(Reader& reader, const OnSamples& on_samples) : reader_(reader), on_samples_(on_samples) {}
+  Sampler(Reader& reader, const Plan& plan, const OnSamples& on_samples)
+      : reader_(reader), plan_(plan), on_samples_(on_samples) {}
 
-  Result<> choose(Instant stable, const ReadOptions& options, std::vector<MatchedChannel> matched) {
-    TRY(numbers_.choose(reader_, stable, options));
+  Result<> choose(const ReadOptions& options, std::vector<MatchedChannel> matched) {
+    TRY(numbers_.choose(reader_, instant_at(plan_.end), options));
     series_.resize(numbers_.columns().size());
     for (const LatestNumbers::Track& track : numbers_.tracks()) {
       std::map<std::string_view, MatchedChannel*> by_name;
@@ -83,35 +64,16 @@ class Sampler {
 
   bool has_sensors() const { return !numbers_.tracks().empty(); }
 
-  Result<> read_pictures(const Steps& steps, Millis last) {
-    const std::int64_t count = steps.count_through(last);
-    if (count > pictures_max)
-      return fail(ErrorCode::usage, "a query may have {} steps: lengthen them", pictures_max / 2);
-    return read_picture_sequence(
-        reader_, count, [&](std::int64_t nth) { return instant_at(steps.instant(nth)); },
-        numbers_.options(),
-        [&](std::int64_t nth, const Result<Picture>& picture) {
-          return add_picture(steps.instant(nth), picture);
-        });
-  }
-
-  // Prometheus asks for some minutes before a panel's start, so part of the span may have expired.
-  Result<> read_records(Millis first, Millis last) {
-    const Instant from = instant_at(first - 1);
-    const Instant to = instant_at(last);
-    Result<> read = read_span(from, to);
-    const ReadOptions& options = numbers_.options();
-    for (const Duration lead : leads_on_retention) {
-      if (!fails_as(ErrorCode::expired, read)) break;
-      read =
-          read_kept(TRY(find_extent(reader_, {}, options.wait, options.classes, options.sensors)),
-                    from, to, lead);
-    }
-    return read;
-  }
-
-  void end_all_at(Millis at) {
-    for (std::size_t column = 0; column < series_.size(); ++column) put(column, at, NAN);
+  Result<> read() {
+    if (plan_.steps) return read_pictures(*plan_.steps);
+    if (plan_.is_of_one_instant) return read_from_picture(*plan_.first_evaluated);
+    const Result<> whole = read_records(instant_at(plan_.start - 1), nullptr);
+    // Prometheus asks for some minutes before a panel's start, and those may have expired.
+    if (!reads::is_gone(whole) || !plan_.first_evaluated) return whole;
+    for (Series& each : series_) each.samples.clear();
+    TRY(read_from_picture(*plan_.first_evaluated));
+    // A function passes over a bad value, to one that is gone.
+    return plan_.has_range && starts_bad_ ? whole : Result<>();
   }
 
   std::vector<Series> take() {
@@ -120,10 +82,36 @@ class Sampler {
   }
 
  private:
-  // Of several values in one millisecond, the last counts.
+  Result<> read_pictures(const Steps& steps) {
+    const std::int64_t count = steps.count_through(plan_.end);
+    if (count > pictures_max)
+      return fail(ErrorCode::usage, "a query may have {} steps: lengthen them", pictures_max / 2);
+    TRY(numbers_.find_silences(reader_, instant_at(steps.first) - Duration(1),
+                               instant_at(plan_.end)));
+    return read_picture_sequence(
+        reader_, count, [&](std::int64_t nth) { return instant_at(steps.instant(nth)); },
+        numbers_.options(),
+        [&](std::int64_t nth, const Result<Picture>& picture) {
+          return add_picture(steps.instant(nth), picture);
+        });
+  }
+
+  Result<> read_from_picture(Millis at) {
+    const Picture picture = TRY(reader_.at(instant_at(at), numbers_.options()));
+    return read_records(picture.at, picture.records.get());
+  }
+
+  // A missing value is never the greatest or the least.
+  bool outdoes(double earlier, double value) const {
+    if (plan_.keeps == Plan::Keeps::last || std::isnan(earlier)) return false;
+    return plan_.keeps == Plan::Keeps::greatest ? !(value > earlier) : !(value < earlier);
+  }
+
+  // Prometheus takes one value for each millisecond.
   void put(std::size_t column, Millis at, double value) {
     auto& [labels, samples] = series_[column];
-    if (labels.empty()) return;
+    if (labels.empty() || at < plan_.start) return;
+    if (!samples.empty() && samples.back().at == at && outdoes(samples.back().value, value)) return;
     while (!samples.empty() && samples.back().at >= at) samples.pop_back();
     if (std::isnan(value) && (samples.empty() || std::isnan(samples.back().value))) return;
     if (samples.size() == samples.capacity()) {
@@ -140,25 +128,41 @@ class Sampler {
   }
 
   Result<> add_picture(Millis at, const Result<Picture>& picture) {
-    if (!picture && !fails_as(ErrorCode::expired, picture)) return fail(picture.error());
     numbers_.forget_values();
     const auto nothing = [](auto...) {};
-    if (picture) TRY(numbers_.add(*picture->records, nothing, nothing));
+    TRY(numbers_.add(*TRY(picture).records, nothing, nothing));
     for (const LatestNumbers::Track& track : numbers_.tracks())
-      put_track(track, at, track.is_fresh_at(instant_at(at)));
+      put_track(track, at,
+                track.is_fresh_at(instant_at(at)) && !track.is_silent_at(instant_at(at)));
     return on_samples_(std::exchange(added_, 0));
   }
 
   // The first millisecond at which the track's latest record is stale, but not the record's own.
   static Millis stale_from(const LatestNumbers::Track& track) {
-    if (track.is_fresh_at(end_of_time - Duration(1))) return never;
-    return std::max(floor_ms(track.stamp + track.fresh_for), ceil_ms(track.stamp)) + 1;
+    const auto after = [&](Instant fresh) {
+      return std::max(floor_ms(fresh), ceil_ms(track.stamp)) + 1;
+    };
+    if (const Gap* silence = track.next_silence()) return after(silence->from);
+    return track.is_fresh_at(end_of_time - Duration(1)) ? never
+                                                        : after(track.stamp + track.fresh_for);
   }
 
-  Result<> read_span(Instant from, Instant to) {
+  bool has_bad_value(const LatestNumbers::Track& track) const {
+    for (std::size_t column = track.first; column < track.end; ++column) {
+      if (!series_[column].labels.empty() && std::isnan(numbers_.columns()[column].value))
+        return true;
+    }
+    return false;
+  }
+
+  // `picture`, if there is one, is that of `from`.
+  Result<> read_records(Instant from, const Records* picture) {
+    const Instant to = instant_at(plan_.end);
+    if (!plan_.has_range)
+      TRY(numbers_.find_silences(reader_, picture != nullptr ? from - 1ms : from, to));
     const std::vector<LatestNumbers::Track>& tracks = numbers_.tracks();
     std::vector<Millis> stale(tracks.size(), never);
-    const auto mark_gap = [&](std::size_t place, Instant until) {
+    const auto mark_gap = [&](std::size_t place, Instant until, auto...) {
       if (stale[place] <= ceil_ms(until)) put_track(tracks[place], stale[place], false);
     };
     const auto add_record = [&](std::size_t place) {
@@ -169,30 +173,24 @@ class Sampler {
       TRY(numbers_.add(page, mark_gap, add_record));
       return on_samples_(std::exchange(added_, 0));
     };
+    if (picture != nullptr) {
+      TRY(numbers_.add(*picture, mark_gap, [&](std::size_t place) {
+        add_record(place);
+        starts_bad_ |= ceil_ms(tracks[place].stamp) >= plan_.start && has_bad_value(tracks[place]);
+      }));
+    }
     TRY(reader_.range(from, to, numbers_.options(), add_page, RangeOrder::stored));
     for (std::size_t place = 0; place < tracks.size(); ++place) mark_gap(place, to);
     return {};
   }
 
-  Result<> read_kept(const Extent& extent, Instant from, Instant to, Duration lead) {
-    for (Series& each : series_) each.samples.clear();
-    for (const auto& [kept_from, kept_to] : extent.spans) {
-      // The others are held, and do not move.
-      const bool is_last = kept_to == extent.spans.back().second;
-      const Instant after = std::max(from, is_last ? kept_from + lead : kept_from);
-      const Instant through = std::min(to, kept_to);
-      if (after >= through) continue;
-      TRY(read_span(after, through));
-      if (through < to) end_all_at(ceil_ms(through) + 1);
-    }
-    return {};
-  }
-
   Reader& reader_;
+  const Plan& plan_;
   const OnSamples& on_samples_;
   LatestNumbers numbers_;
   std::vector<Series> series_;  // For each column. One that is not matched has no labels.
   std::size_t added_ = 0;       // Room for samples that `on_samples_` has not been told of.
+  bool starts_bad_ = false;     // A series has a bad value in the picture that it starts from.
 };
 
 }  // namespace
@@ -207,16 +205,13 @@ Result<std::vector<Series>> read_series(Reader& reader, ReadOptions options,
   }
   if (matched.empty() || plan.start > plan.end) return all;
   narrow_to(matched, options);
-  const Instant stable = TRY(await_frontier(reader, options, instant_at(plan.end)));
-  const Millis last = std::min(plan.end, floor_ms(stable));
-  if (last < plan.start) return all;
-  Sampler sampler(reader, on_samples);
-  TRY(sampler.choose(stable, options, std::move(matched)));
+  // An end that is still to come is not worth the wait.
+  if (instant_at(plan.end) - options.wait > wall_now() && !reader.dataset()->archive)
+    options.wait = std::min<Duration>(options.wait, 1s);
+  Sampler sampler(reader, plan, on_samples);
+  TRY(sampler.choose(options, std::move(matched)));
   if (!sampler.has_sensors()) return all;
-  TRY(plan.steps ? sampler.read_pictures(*plan.steps, last)
-                 : sampler.read_records(plan.start, last));
-  // Prometheus would otherwise carry the last value on into instants that are not final.
-  if (last < plan.end) sampler.end_all_at(last + 1);
+  TRY(sampler.read());
   return sampler.take();
 }
 

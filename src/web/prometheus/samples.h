@@ -9,8 +9,9 @@ namespace freezeframe::web::prometheus {
 // It is told of the samples as they are gathered, and its error ends the read.
 using OnSamples = std::function<Result<>(std::size_t added)>;
 
-// Only final values. A series gets a stale marker at a bad value, where its last record turns
-// stale, and past the frontier. One with no value at all is left out.
+// Prometheus shows no notice, so this fails unless all that the plan needs is final and kept. A
+// series gets a stale marker at a bad value, where its last record turns stale, and where its
+// gateway goes away. One with no value at all is left out.
 Result<std::vector<Series>> read_series(Reader& reader, ReadOptions options,
                                         std::vector<MatchedChannel> matched, const Plan& plan,
                                         const OnSamples& on_samples);

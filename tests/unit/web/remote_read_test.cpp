@@ -65,7 +65,7 @@ TEST(RemoteRead, ADamagedRequestKeepsItsTimesInBounds) {
       message[random() % message.size()] = static_cast<char>(random());
     for (const Selector& each :
          parse_request(in_snappy(message)).value_or(std::vector<Selector>())) {
-      const Plan plan = plan_for(each, 5);
+      const Plan plan = plan_for(each, 5, true);
       EXPECT_LE(std::max(std::abs(plan.start), std::abs(plan.end)), millis_max);
     }
   }
@@ -91,7 +91,7 @@ TEST(RemoteRead, NoTwoNamesAreMappedToOne) {
 
 // The instants of the pictures that it needs, with a lookback of 100 ms. None if it needs records.
 std::vector<Millis> pictured(const Hints& hints) {
-  const Plan plan = plan_for({0, 9000, {}, hints}, 100);
+  const Plan plan = plan_for({0, 9000, {}, hints}, 100, true);
   std::vector<Millis> instants;
   for (std::int64_t nth = 0; plan.steps && nth < plan.steps->count_through(plan.end); ++nth)
     instants.push_back(plan.steps->instant(nth));
@@ -107,7 +107,24 @@ TEST(RemoteRead, ThinsOnlyAPlainSelector) {
   EXPECT_EQ(pictured({.start = 500, .end = 1000}), Instants());
   EXPECT_EQ(pictured({.step = 50, .function = "avg", .start = 900, .end = 1070}), Instants());
   EXPECT_EQ(pictured({.start = 900, .end = 1000, .range = 100}), Instants());
-  EXPECT_FALSE(plan_for({0, 9000, {}, Hints{.start = 900, .end = 1000}}, std::nullopt).steps);
+  EXPECT_FALSE(plan_for({0, 9000, {}, Hints{.start = 900, .end = 1000}}, 100, false).steps);
+}
+
+TEST(RemoteRead, SkipsEarlierRecordsOnlyIfTheLatestAloneCounts) {
+  const auto plan = [](const Hints& hints) { return plan_for({0, 9000, {}, hints}, 100, false); };
+  EXPECT_TRUE(plan({.function = "abs", .start = 900, .end = 1000}).is_of_one_instant);
+  const Plan subquery = plan({.function = "max_over_time", .start = 500, .end = 1000});
+  EXPECT_FALSE(subquery.is_of_one_instant);
+  EXPECT_EQ(subquery.first_evaluated, 599);
+  EXPECT_EQ(subquery.keeps, Plan::Keeps::last);
+  const Plan peak = plan({.function = "max_over_time", .start = 900, .end = 1000, .range = 100});
+  EXPECT_FALSE(peak.is_of_one_instant || peak.first_evaluated);
+  EXPECT_EQ(peak.keeps, Plan::Keeps::greatest);
+  EXPECT_EQ(
+      plan({.function = "last_over_time", .start = 300, .end = 2000, .range = 700}).first_evaluated,
+      999);
+  // Prometheus's lookback is shorter than it was said to be.
+  EXPECT_FALSE(plan({.start = 950, .end = 1000}).first_evaluated);
 }
 
 }  // namespace

@@ -1,0 +1,83 @@
+#include "web/notice_headers.h"
+
+#include "base/check.h"
+
+namespace freezeframe::web {
+namespace {
+
+struct Header {
+  std::string_view kind;
+  std::string_view name;
+  bool has_zero = true;  // Otherwise it is left out when there is nothing to say.
+};
+
+constexpr Header gaps{"gaps", "Sensors-With-Gaps"};
+constexpr Header start{"start", "Sensors-Cut-At-Start"};
+constexpr Header late{"late", "Sensors-With-Late-Records"};
+constexpr Header in_doubt{"in_doubt", "Sensors-In-Doubt"};
+constexpr Header pairing{"pairing", "Sensors-Unpaired", false};
+constexpr Header angles{"angles", "Sensors-With-Later-Angles", false};
+constexpr Header rollups{"rollups", "Sensors-With-Old-Rollups", false};
+constexpr Header lost_spans{"lost", "Lost-Spans", false};
+constexpr Header out_of_date{"lost", "Sensors-Out-Of-Date", false};
+
+void add_count(std::string_view name, std::optional<std::size_t> count, Response& response) {
+  response.headers.emplace_back(fmt::format("Freezeframe-{}", name),
+                                count ? std::to_string(*count) : "unknown");
+}
+
+void add_headers(std::span<const Notice> notices, std::initializer_list<Header> headers,
+                 Response& response) {
+  for (const Notice& notice : notices)
+    CHECK(std::ranges::count(headers, notice.kind, &Header::kind) == 1, "a notice has a header");
+  for (const Header& header : headers) {
+    const auto notice = std::ranges::find(notices, header.kind, &Notice::kind);
+    if (notice != notices.end() || header.has_zero)
+      add_count(header.name, notice != notices.end() ? notice->count : 0, response);
+  }
+}
+
+}  // namespace
+
+Result<> add_span_headers(const Read& read, Response& response,
+                          std::span<const std::string> conditions) {
+  const std::vector<Notice> notices = find_notices(*read.reader, read.instants[0], read.instants[1],
+                                                   read.options, conditions, Caller::server);
+  if (!notices.empty() && notices.front().stall) return fail(*notices.front().stall);
+  add_headers(notices, {gaps, start, lost_spans, late, in_doubt, pairing}, response);
+  return {};
+}
+
+void add_summary_headers(const Read& read, Response& response) {
+  add_headers(find_summary_notices(*read.reader, read.instants[0], read.instants[1], read.options,
+                                   Caller::server),
+              {angles, rollups}, response);
+}
+
+void add_picture_headers(const Read& read, const Picture& picture, Response& response) {
+  add_headers(find_notices(*read.reader, picture, read.options, Caller::server),
+              {gaps, late, in_doubt, pairing, out_of_date}, response);
+}
+
+void add_headers_beside_gaps(const Read& read, Response& response) {
+  add_headers(find_notices_beside_gaps(*read.reader, read.instants[0], read.instants[1],
+                                       read.options, Caller::server),
+              {lost_spans, late, in_doubt, pairing}, response);
+}
+
+void add_late_log_headers(const Read& read, Response& response) {
+  std::vector<Notice> notices =
+      find_late_log_notices(*read.reader, read.instants[0], read.instants[1], read.options);
+  if (std::erase_if(notices, [](const Notice& each) { return each.kind == "lost"; }) > 0)
+    response.headers.emplace_back("Freezeframe-Entries-May-Be-Lost", "true");
+  add_headers(notices, {in_doubt}, response);
+}
+
+void add_count_of(std::string_view what, const std::optional<std::vector<std::string>>& sensors,
+                  Response& response) {
+  if (sensors && sensors->empty()) return;
+  add_count(fmt::format("Sensors-{}", what),
+            sensors ? std::optional(sensors->size()) : std::nullopt, response);
+}
+
+}  // namespace freezeframe::web
