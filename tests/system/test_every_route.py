@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import functools
 import importlib.util
 import json
 import math
@@ -205,6 +206,12 @@ def test_each_gives_the_same_notices(awkward: Awkward, capfd: pytest.CaptureFixt
         for route in routes:
             eventually(lambda: agrees(route))
 
+    def of_command(read: str) -> dict[str, int]:
+        return counts_in(run(read, t0, t1, *OPTIONS).stderr)
+
+    def of_page(read: str) -> dict[str, int]:
+        return counts_of(site.headers(read, t0=t0, t1=t1, **QUERY))
+
     def of_sql(source: str) -> dict[str, int]:
         store.sql(f"from {source}").fetchall()
         return counts_in(capfd.readouterr().err)
@@ -213,10 +220,8 @@ def test_each_gives_the_same_notices(awkward: Awkward, capfd: pytest.CaptureFixt
     store = ff.connect(run.file)
     of_span = {"had gaps": 2, "had late records": 1}
     expect(of_span,
-           *(lambda read=read: counts_in(run(read, t0, t1, *OPTIONS).stderr)  # type: ignore[misc]
-             for read in ("range", "summary", "events")),
-           *(lambda read=read: counts_of(site.headers(read, t0=t0, t1=t1, **QUERY))  # type: ignore[misc]
-             for read in ("range", "summary", "events")),
+           *(functools.partial(of_command, read) for read in ("range", "summary", "events")),
+           *(functools.partial(of_page, read) for read in ("range", "summary", "events")),
            lambda: warned_by(lambda: store.range(t0, t1, **NAMED).load()),
            lambda: warned_by(lambda: store.matrix(t0, t1, CHANNELS, 50, classes=CLASSES)))
 

@@ -44,7 +44,8 @@ def test_streams_go_on_while_a_channel_has_no_sensor(trio: Cluster,
         write(trio, report("pmu", hertz=-1 - turn), report("pmu", hertz=1 + turn))
         before = now()
         trio("at", before, "--wait", "60s")
-        assert write(trio, {**report("pmu", hertz=100 + turn), "time": before})[0]["status"] == "late"
+        [late] = write(trio, {**report("pmu", hertz=100 + turn), "time": before})
+        assert late["status"] == "late"
         eventually(lambda: len(fed(trio, "--from", start, "--sensors", "pmu", "--with-late"))
                    == 3 * (turn + 1))
     values = [-1, 1, -2, 2, -3, 3, -4, 4]
