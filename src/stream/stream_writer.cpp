@@ -233,9 +233,11 @@ void StreamWriter::send_poll(Follower& follower, Now now) {
   numbered.sent = follower.gaps.empty() ? window_.released() : follower.gaps.front().first - 1;
   numbered.serial = ++polls_;
   network_.send(peer_of(follower.node), {group_, numbered});
-  // The owner may be slow to give a body back, and the replica must not take it for dead.
+  // The owner may be slow to give a body back, and a batch that found no room goes again only
+  // seldom. Meanwhile the replica must not take the writer for dead.
   const std::uint64_t next = std::max(follower.held, acked_) + 1;
-  if (next <= sent_.count && lacks_body(next) && !is_deaf(now.steady)) {
+  const bool found_no_room = trouble_ && trouble_->code == ErrorCode::no_space;
+  if (next <= sent_.count && (lacks_body(next) || found_no_room) && !is_deaf(now.steady)) {
     Poll alive = poll();
     alive.idle = true;
     network_.send(peer_of(follower.node), {group_, alive});
