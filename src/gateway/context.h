@@ -32,6 +32,7 @@ struct Event {
     catalog_needed,  // A token names a group that is not known yet, or `sensor` is not held.
     spool_failed,
     spool_recovered,
+    name_passed,  // Unknown to this gateway, so the sensor may have records of another.
   };
 
   Kind kind{};
@@ -94,6 +95,13 @@ struct Context {
 
   // Every group that may hold records of the sensor, as far as the catalogue shows.
   std::vector<GroupId> groups_of(SensorId sensor) const;
+
+  // A caller is told that a spooled record is safe, and it may be saved much later. So with a spool
+  // an untimed record has the time of its arrival, and otherwise that at which it is stamped.
+  bool dates_untimed() const { return spool != nullptr; }
+
+  // Whether some of these records are from an earlier run's spool.
+  bool is_left(const Arrival& arrival) const { return arrival.earliest < started_at; }
 
   // Of a record that is being offered.
   Arrival arrival() const { return {now.steady, now.steady, now.steady}; }

@@ -118,7 +118,7 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
     if (place == nullptr) return refuse(held.offer());
     place->live().take(place->index, std::move(held));
     rerouted_ = true;
-    crossed_at_ = context_.now.steady;
+    rerouted_at_ = context_.now.steady;
   };
   context_.awaits = [this](SensorId id) {
     const Place* place = place_of(id);
@@ -131,22 +131,57 @@ Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
 void Core::recover() {
   context_.spool = &spool_.emplace(context_, *context_.setup.spool_disk, *context_.setup.workers);
   spool_->recover(context_.setup.lost_from);
+  if (context_.setup.options.adopts_on_arrival) passed_names_.emplace(context_, writers_);
   take_remains();
 }
 
+// All of a sensor's records wait in one queue, which is that of the writer that has the sensor now.
+// A move then takes them along in their order.
 void Core::take_remains() {
   if (!spool_) return;
-  for (auto& [group, remains] : spool_->take_remains()) {
-    for (const SensorId id : remains.sensors) place_for_leftovers(id);
+  std::map<GroupId, std::vector<Parcel>> by_writer;
+  std::map<GroupId, Spool::Remains> all = spool_->take_remains();
+  for (auto& [named, remains] : all) {
+    std::map<GroupId, std::set<SensorId>> sensors_at;
+    for (const SensorId id : remains.sensors) {
+      const GroupId at = place_for_leftovers(id)->writer->group();
+      sensors_at[at].insert(id);
+      spool_->on_placed(named, id, at);
+    }
+    // Damage may have left no entry that names any.
+    if (sensors_at.empty())
+      spool_->on_placed(named, no_sensor, sensors_at.try_emplace(named).first->first);
     if (context_.setup.on_leftovers)
       context_.setup.on_leftovers(std::vector(remains.sensors.begin(), remains.sensors.end()));
-    writer_of(group).take(std::move(remains.parcels));
+    for (auto& [at, sensors] : sensors_at) {
+      SensorSplit split(std::move(sensors));
+      std::vector<Parcel> others;
+      for (Parcel& parcel : remains.parcels) {
+        if (split.takes_all_of(parcel)) {
+          by_writer[at].push_back(std::move(parcel));
+          continue;
+        }
+        if (!split.takes_none_of(parcel)) by_writer[at].push_back(split.share_unread(parcel));
+        others.push_back(std::move(parcel));
+      }
+      remains.parcels = std::move(others);
+    }
+  }
+  for (auto& [at, parcels] : by_writer) {
+    std::ranges::stable_sort(parcels, {}, [](const Parcel& parcel) {
+      return std::pair(parcel.left_came, parcel.arrival.earliest);
+    });
+    writer_of(at).take_remains(std::move(parcels));
+  }
+  for (const auto& [named, remains] : all) {
+    if (passed_names_) passed_names_->on_remains(remains);
   }
 }
 
 void Core::set_catalog(CatalogPtr catalog) {
   if (catalog == context_.catalog || catalog->version < context_.catalog->version) return;
   const SharedVector<Sensor> before = context_.dataset->sensors;
+  const std::uint64_t settings_before = context_.dataset->settings_version;
   context_.set_catalog(std::move(catalog));
   context_.dataset->sensors.for_each_change(before, [&](const Sensor& sensor) {
     const Place* place = place_of(sensor.id);
@@ -156,6 +191,7 @@ void Core::set_catalog(CatalogPtr catalog) {
     plan_move(sensor.id);
   });
   if (old_names_) refuse_misnamed();
+  if (passed_names_) passed_names_->on_catalog(settings_before);
   take_remains();
 }
 
@@ -164,6 +200,10 @@ void Core::refuse_misnamed() {
     if (context_.dataset->archive) return stop({ErrorCode::unavailable, why + "; start it again"});
     place_of(sensor)->live().refuse_unjudged(place_of(sensor)->index, why);
   }
+}
+
+const std::string* Core::refusal_of(SensorId sensor) const {
+  return old_names_ ? old_names_->refusal_of(sensor) : passed_names_->refusal_of(sensor);
 }
 
 template <class Kind>
@@ -234,6 +274,15 @@ void Core::release(std::span<const SensorId> sensors) {
   }
 }
 
+std::vector<SensorId> Core::release_denied(std::span<const SensorId> sensors) {
+  std::vector<SensorId> denied;
+  std::ranges::copy_if(sensors, std::back_inserter(denied), [this](SensorId id) {
+    return !fatal_ && denial({&id, 1});
+  });
+  release(denied);
+  return denied;
+}
+
 // ---- Records ----
 
 void Core::add_source(Source& source) {
@@ -286,10 +335,11 @@ void Core::offer(std::span<const Offer> offers) {
   }
   if (context_.policy.times_by_own_clock) note_times(offers);
   for (std::span<const Offer> rest = offers; !rest.empty();) {
-    const bool is_wary = old_names_ && old_names_->refuses_any();
+    const bool is_wary =
+        old_names_ ? old_names_->refuses_any() : passed_names_ && passed_names_->refuses_any();
     const std::span<const Offer> some =
         rest.first(is_wary ? 1 : std::min(rest.size(), offers_at_once));
-    const std::string* why = is_wary ? old_names_->refusal_of(some.front().key.sensor) : nullptr;
+    const std::string* why = is_wary ? refusal_of(some.front().key.sensor) : nullptr;
     why != nullptr ? context_.refuse(some.front(), Verdict::invalid, *why) : take_or_shed(some);
     rest = rest.subspan(some.size());
   }
@@ -401,8 +451,9 @@ Writer::Memory Core::memory() const {
 std::size_t Core::pressure() const {
   const Writer::Memory used = memory();
   const bool only_stands_by = used.standby > 0 && std::ranges::all_of(writers_, is_standing_by);
-  return used.live + (only_stands_by ? used.standby : 0) +
-         (context_.policy.has_callers ? used.late : 0);
+  const std::size_t own = used.live + (only_stands_by ? used.standby : 0) +
+                          (context_.policy.has_callers ? used.late : 0);
+  return own - std::min(own, shedder_.excess(writers_, only_stands_by));
 }
 
 // Adding up every group's queues costs as much as a dozen records, and sources ask often.
@@ -532,6 +583,7 @@ Uptime Core::on_turn(Now now) {
   const bool clock_moved = read_clock(now);
   if (fatal_) old_names_.reset();
   if (old_names_) old_names_->review(writers_);
+  if (passed_names_) passed_names_->review();
   judge_doubted();
   // And work done between the two would make arrivals seem earlier than they were.
   Uptime next = poll_sources();
@@ -762,7 +814,7 @@ Uptime Core::tend_spool() {
   for (auto& [group, writer] : writers_) writer.spool(arrived_by);
   if (spool_->has_put_off()) spool_at_ = now;
   const Uptime doubted_from = doubted_dated_ > 0 ? context_.doubted[0].arrival.earliest : never;
-  Spool::Pending pending{oldest_pending(), crossed_at_};
+  Spool::Pending pending{oldest_pending(), rerouted_at_};
   for (const auto& [group, writer] : writers_) pending.of_group[group] = writer.oldest_pending();
   spool_->flush(std::min(arrived_by, doubted_from - 1ns), pending);
   return spool_at_;

@@ -11,6 +11,7 @@
 #include "gateway/group_writer.h"
 #include "gateway/live/push_back.h"
 #include "gateway/old_names.h"
+#include "gateway/passed_names.h"
 #include "gateway/shedder.h"
 #include "gateway/short_cut.h"
 #include "gateway/spool/spool.h"
@@ -34,11 +35,14 @@ class Core final : public Machine, private Intake {
     set_catalog(std::move(catalog));
     ++context_.catalog_fetches;
     if (old_names_) old_names_->on_answer();
+    if (passed_names_) passed_names_->on_answer();
     take_remains();
   }
 
-  // For a script, whose callers go by names.
-  void watch_names() { old_names_.emplace(context_); }
+  // For a writer whose callers go by names. One with a spool does so from its start.
+  void watch_names() {
+    if (!passed_names_) old_names_.emplace(context_);
+  }
 
   // A script's caller waits for the directory, perhaps with a new sensor's record in hand.
   void begin_registration(Now now);
@@ -52,6 +56,9 @@ class Core final : public Machine, private Intake {
 
   // No more records are expected of these, so they hold no seal until they are adopted again.
   void release(std::span<const SensorId> sensors);
+
+  // Releases those of them that another writer has, and gives them.
+  std::vector<SensorId> release_denied(std::span<const SensorId> sensors);
 
   // Sources are polled in each turn, after the clock is read. Records may also be pushed.
   void add_source(Source& source);
@@ -88,6 +95,11 @@ class Core final : public Machine, private Intake {
   // An earlier run has records in a spool that it still uses. Meanwhile nothing is judged or
   // sealed.
   void await_spool(bool awaits);
+
+  // Whether its callers may name a sensor whose spooled records still wait for the catalogue.
+  bool is_fetching_for_remains() const {
+    return context_.setup.options.adopts_on_arrival && spool_->awaits_sensors();
+  }
 
   // Offers what the spool has been given since its start.
   void take_remains();
@@ -169,6 +181,7 @@ class Core final : public Machine, private Intake {
   void hear(const Offer& offer);
   void refuse(const Offer& offer);
   void refuse_misnamed();
+  const std::string* refusal_of(SensorId sensor) const;
   void recover();
   void place(const Sensor& sensor);
   const Place* place_for_leftovers(SensorId id);
@@ -210,6 +223,7 @@ class Core final : public Machine, private Intake {
   std::size_t doubted_dated_ = 0;  // How many of `Context::doubted` have had a turn.
   std::optional<Spool> spool_;
   std::optional<OldNames> old_names_;
+  std::optional<PassedNames> passed_names_;
   Causes causes_;
   CutOff cut_off_{context_};
   ShortCut short_cut_{context_};
@@ -243,7 +257,7 @@ class Core final : public Machine, private Intake {
   Instant drained_then_ = beginning_of_time;
   GroupId late_next_{};
   Uptime spool_at_ = long_ago;
-  Uptime crossed_at_ = long_ago;  // When records last went from one group's writer to another's.
+  Uptime rerouted_at_ = long_ago;  // When a record last followed its sensor to another group.
   Uptime forget_at_ = long_ago;
   std::optional<Error> fatal_;
   Uptime finish_asked_at_ = never;

@@ -53,9 +53,11 @@ struct GroupState {
   }
 
   // P11. What a gateway with a spool has heard cannot be offered again. So while another writer has
-  // the sensor, the record is logged unless that one has its key.
-  bool logs_when_denied(std::uint32_t flags) const {
-    return context.spool != nullptr && !claims.stopped() && !is_untimed(flags);
+  // the sensor, the record is logged unless that one has its key. An untimed one is refused until
+  // it is in the spool, since its caller can still be told to send it again.
+  bool logs_when_denied(std::uint32_t flags, const Arrival& arrival) const {
+    return context.spool != nullptr && !claims.stopped() &&
+           (!is_untimed(flags) || (arrival.unspooled == never && !context.policy.shares_slot));
   }
 
   std::size_t bytes_sent() const { return drafts.unacked_bytes() - drafts.open().bytes(); }

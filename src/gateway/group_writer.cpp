@@ -48,6 +48,15 @@ void GroupWriter::take(std::vector<Parcel> parcels) {
   for (Parcel& parcel : parcels)
     parcel.drained = std::min(parcel.drained, group_.backlog.drained());
   group_.backlog.push_front(std::move(parcels));
+  on_older_records();
+}
+
+void GroupWriter::take_remains(std::vector<Parcel> parcels) {
+  group_.backlog.merge(std::move(parcels));
+  on_older_records();
+}
+
+void GroupWriter::on_older_records() {
   flowing_ = flowing_ && group_.backlog.empty();
   loaded_ = loaded_ && group_.backlog.empty();  // This floor may not be the one that decides.
 }
@@ -78,7 +87,7 @@ void GroupWriter::take_unusual(std::uint32_t index, const Offer& given) {
   Offer offer = given;
   if (!group_.sensors.check_size(index, offer)) return;
   const Instant base = door_.observe_unusual(index, offer);
-  if (flowing_ && live_.save_if_plain_untimed(index, offer)) return cut_if_full();
+  if (flowing_ && live_.save_if_plain_untimed(index, offer, base)) return cut_if_full();
   take_with_care(index, offer, offer.flags, base);
 }
 
@@ -183,8 +192,13 @@ void GroupWriter::cut() {
 Uptime GroupWriter::judge(bool cause_news) {
   tend_outbox();
   group_.backlog.set_long(loaded_ && !context_.policy.has_callers && !reads_beneath_floor());
-  if (!group_.stream.is_open() && !group_.claims.stopped()) {
+  // So they are stamped at their times. But a cause's group that is down must not stop this one.
+  group_.backlog.hold_for_untimed(context_.dates_untimed() && !group_.backlog.empty() &&
+                                  !group_.waiting.any_waits_for(Wait::cause));
+  // What a gateway that has stopped has in its spool is left for its next run.
+  if (group_.claims.stopped() ? context_.spool != nullptr : !group_.stream.is_open()) {
     put_waiting_back();
+    flowing_ = false;
     return live_.on_turn();
   }
   if (!loaded_ && group_.stream.is_open() && group_.claims.has_loaded()) on_loaded();
@@ -206,8 +220,7 @@ bool GroupWriter::replay() {
   const std::uint64_t kept = std::max(group_.backlog.count(), left_in_backlog_) - left_in_backlog_;
   const auto most =
       std::min(replayed_per_turn + kept + kept / kept_per_gain, replayed_per_turn_max);
-  // What a gateway that has stopped has in its spool is left for its next run.
-  const bool refusing = group_.claims.stopped() && context_.spool == nullptr;
+  const bool refusing = group_.claims.stopped();
   for (std::size_t done = 0;
        (may_judge(live_.bytes_blocked()) || refusing) && group_.backlog.fetch();) {
     if (done >= most) return true;
@@ -247,7 +260,7 @@ void GroupWriter::replay(Offer& offer, Instant stamp, const Arrival& arrival) {
   const Instant base = group_.sensors.base_again(*index, offer, stamp);
   const bool is_saved = (offer.flags & not_plain) == 0
                             ? LiveLane::save_if_plain(group_, *index, offer, offer.flags, base)
-                            : live_.save_if_plain_untimed(*index, offer);
+                            : live_.save_if_plain_untimed(*index, offer, base);
   if (!is_saved) return let_in(*index, offer, base, arrival);
   group_.drafts.open().include(arrival);
   cut_if_full();
@@ -603,6 +616,10 @@ bool GroupWriter::may_be_in(std::uint32_t index, GroupId group) const {
   const auto again = std::find(here + 1, groups.end(), group_.id);
   if (again != groups.end() && std::ranges::count(sensor.stays, group_.id, &Stay::group) > 0)
     here = again;
+  for (const Stay& stay : sensor.stays) {
+    if (stay.went_on_to < groups.size() && groups[stay.went_on_to] == group_.id)
+      here = std::max(here, groups.begin() + stay.went_on_to);
+  }
   return std::find(here, groups.end(), group) != groups.end();
 }
 
@@ -662,8 +679,9 @@ void GroupWriter::note_move(std::uint32_t index, SensorNote::Move move) {
   CHECK(sensors.holds(index) && move.after >= group_.drafts.seal(),
         "a move must be noted above the seal");
   sensors[index].stays = sensors.stays(index);
-  stay_in(sensors[index].stays, group_.id).last = {group_.stream.writer()->stream(),
-                                                   group_.drafts.open().number()};
+  Stay& stay = stay_in(sensors[index].stays, group_.id);
+  stay.last = {group_.stream.writer()->stream(), group_.drafts.open().number()};
+  stay.went_on_to = static_cast<std::uint32_t>(context_.groups_of(sensors[index].id).size() - 1);
   sealer_.write_note(index, move);
   sensors[index].presence = Presence::leaving;
   sensors.close_window(index);
@@ -731,6 +749,10 @@ GroupWriter::Memory GroupWriter::memory() const {
   if (!group_.backlog.empty() && stream().standing_by()) memory.standby = group_.backlog.bytes();
   memory.live = Writer::memory().live - memory.behind_gaps - memory.standby;
   return memory;
+}
+
+bool GroupWriter::has_any_past_the_door() const {
+  return std::min({group_.drafts.oldest(), late_.oldest(), group_.side.drafts().oldest()}) != never;
 }
 
 Uptime GroupWriter::oldest_pending() const {

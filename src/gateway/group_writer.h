@@ -79,9 +79,12 @@ class GroupWriter final : public Writer {
     cut_if_full();
   }
 
-  // Records that were kept elsewhere: for the group that their sensor has left, or in the spool.
+  // Records that were kept for the group that their sensor has left.
   void take(std::uint32_t index, Held held) { group_.waiting.push(index, std::move(held)); }
   void take(std::vector<Parcel> parcels);
+
+  // Those that other runs have left in the spool, in order.
+  void take_remains(std::vector<Parcel> parcels);
 
   // From the other of a pair, which hands it over again for as long as the group lacks it.
   void take_handed(std::uint32_t index, const Offer& offer, std::optional<Key> follows);
@@ -154,6 +157,7 @@ class GroupWriter final : public Writer {
   // The row was made no earlier than this.
   Uptime made_after(const Row& row) const;
   bool has_late() const { return !late_.empty(); }
+  bool has_any_past_the_door() const;  // In a batch, or in the late lane.
   std::uint64_t late_count() const { return late_.count(); }
   Memory memory() const override;
   Uptime oldest_pending() const override;
@@ -164,6 +168,7 @@ class GroupWriter final : public Writer {
     std::uint64_t batch = 0;
   };
 
+  void on_older_records();
   void take_unusual(std::uint32_t index, const Offer& given);
   void keep(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base);
   void take_with_care(std::uint32_t index, const Offer& given, std::uint32_t flags, Instant base);

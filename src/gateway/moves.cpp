@@ -269,7 +269,6 @@ void Core::hand_over(GroupWriter& from) {
   std::map<GroupId, std::set<SensorId>> moved;
   for (const GroupWriter::Departure& departure : from.take_departures()) {
     RARE_PATH("gateway: a sensor moved");
-    crossed_at_ = context_.now.steady;
     Migrant sensor = from.release(departure);
     const SensorId id = sensor.state.id;
     GroupWriter& to = writer_of(departure.move.group);
@@ -287,7 +286,10 @@ void Core::hand_over(GroupWriter& from) {
     plan_move(id);
     moved[to.group()].insert(id);
   }
-  for (auto& [group, sensors] : moved) writer_of(group).take(from.release(std::move(sensors)));
+  for (auto& [group, sensors] : moved) {
+    if (spool_) spool_->on_moved(sensors, from.group(), group, !from.has_any_past_the_door());
+    writer_of(group).take(from.release(std::move(sensors)));
+  }
 }
 
 }  // namespace freezeframe::gateway

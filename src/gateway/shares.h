@@ -17,8 +17,9 @@ class Shares {
   // Call it once for each group, before asking for room.
   void count(std::uint64_t used) { common_left_ -= std::min(common_left_, excess_of(used)); }
 
-  // How much more a group may take that uses so much.
+  // How much more a group may take that uses so much. Its last room leaves only the reserves.
   std::uint64_t room(std::uint64_t used) const { return own_room(used) + common_room(used); }
+  std::uint64_t last_room(std::uint64_t used) const { return own_room(used) + common_left_; }
   std::uint64_t own_room(std::uint64_t used) const { return reserve_ - std::min(used, reserve_); }
   std::uint64_t common_room(std::uint64_t used) const {
     const std::uint64_t most = (excess_of(used) + common_left_) / common_parts * (common_parts - 1);

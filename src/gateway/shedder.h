@@ -2,7 +2,7 @@
 // so the new frames of a group that has filled its share are given up, and counted as lost (P11).
 #pragma once
 
-#include <boost/container/flat_set.hpp>
+#include <boost/container/flat_map.hpp>
 
 #include "gateway/group_writer.h"
 
@@ -12,13 +12,17 @@ class Shedder {
  public:
   struct Loss {
     std::uint64_t frames = 0;
-    GatewayStatus::Span span;  // Of their arrivals.
+    GatewayStatus::Span span;  // Of their times and arrivals.
   };
 
   explicit Shedder(Context& context) : context_(context) {}
 
   // Decides which groups have no room. `groups` is how many of the writers have sensors.
   void review(const std::map<GroupId, GroupWriter>& writers, std::size_t groups);
+
+  // What those have beyond their shares: frames that their sources had kept, which are not shed.
+  // The sources have a limit for these, so they must take no room from the other groups.
+  std::size_t excess(const std::map<GroupId, GroupWriter>& writers, bool with_standby) const;
 
   bool sheds_any() const { return !full_.empty(); }
   bool sheds(GroupId group, const Offer& frame) const {
@@ -31,7 +35,7 @@ class Shedder {
 
  private:
   Context& context_;
-  boost::container::flat_set<GroupId> full_;
+  boost::container::flat_map<GroupId, std::size_t> full_;  // With what fills its share.
   std::optional<Loss> untold_;
 };
 

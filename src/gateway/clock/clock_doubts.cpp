@@ -35,6 +35,12 @@ void ClockDoubts::on_adopted(SensorId sensor) {
   need_kept_by(beginning_of_time);
 }
 
+void ClockDoubts::add(const ClockDoubt& doubt, Instant needed_at) {
+  widen(found_, doubt);
+  found_needed_at_ = std::min(found_needed_at_, needed_at);
+  if (keeper_) keeper_();
+}
+
 void ClockDoubts::need_kept_by(Instant clock) {
   if (!keeper_ || found_.empty()) return;
   found_needed_at_ = std::min(found_needed_at_, clock);

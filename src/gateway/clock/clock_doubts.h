@@ -34,6 +34,9 @@ class ClockDoubts {
   // An entry of an earlier run's spool, before its arrivals are dated.
   void on_left(const SpoolBody& body, const Hindsight& known);
 
+  // A span that is in doubt for another reason. Records wait for it to be kept from `needed_at` on.
+  void add(const ClockDoubt& doubt, Instant needed_at);
+
   std::vector<ClockDoubt> take();
 
   // The keeper is called when there is a span of a dispute to take. With none, no record waits.

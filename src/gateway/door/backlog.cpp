@@ -61,8 +61,25 @@ void Backlog::put_back(const std::vector<Held>& records) {
   push_front(pack(context_, sensors_, each));
 }
 
+void Backlog::merge(std::vector<Parcel> parcels) {
+  std::vector<Parcel> own = take_all();
+  std::vector<Parcel> all;
+  all.reserve(own.size() + parcels.size());
+  auto next = own.begin();
+  for (Parcel& parcel : parcels) {
+    while (next != own.end() && next->came() < parcel.came()) all.push_back(std::move(*next++));
+    all.push_back(std::move(parcel));
+  }
+  std::move(next, own.end(), std::back_inserter(all));
+  // The seal goes by the first parcel, and must not pass older ones behind that.
+  Instant drained = context_.drained;
+  for (Parcel& parcel : boost::adaptors::reverse(all))
+    parcel.drained = drained = std::min(drained, parcel.drained);
+  push_front(std::move(all));
+}
+
 Instant Backlog::timed_drained() const {
-  if (context_.policy.untimed_holds_seal) return drained();
+  if (context_.policy.untimed_holds_seal || holds_for_untimed_) return drained();
   const auto first = std::ranges::find(parcels(), false, &Parcel::all_untimed);
   return first == parcels().end() ? context_.drained : std::min(context_.drained, first->drained);
 }
@@ -109,32 +126,23 @@ std::vector<Parcel> Backlog::take_beneath(Instant floor) {
 }
 
 std::vector<Parcel> Backlog::take_sensors(std::set<SensorId> sensors) {
-  const auto leaving = std::make_shared<const std::set<SensorId>>(std::move(sensors));
+  SensorSplit split(std::move(sensors));
   std::vector<Parcel> taken;
   take_if([&](Parcel& parcel) {
-    Parcel part{.arrival = parcel.arrival,
-                .drained = parcel.drained,
-                .greatest_base = parcel.greatest_base,
-                .has_untimed = parcel.has_untimed,
-                .all_untimed = parcel.all_untimed,
-                .left_at = parcel.left_at,
-                .left_drained = parcel.left_drained};
+    if (split.takes_none_of(parcel)) return false;
+    if (split.takes_all_of(parcel)) {
+      taken.push_back(std::move(parcel));
+      return true;
+    }
     if (!parcel.records) {
-      const auto those = [&](bool that_leave) {
-        return [had = parcel.has, leaving, that_leave](SensorId sensor) {
-          return (!had || had(sensor)) && leaving->contains(sensor) == that_leave;
-        };
-      };
-      part.extent = parcel.extent;
-      part.has = those(true);
-      parcel.has = those(false);
-      taken.push_back(std::move(part));
+      taken.push_back(split.share_unread(parcel));
       return false;
     }
+    Parcel part = split.begin_part_of(parcel);
     part.records = context_.new_table();
     std::unique_ptr<RunTable> staying = context_.new_table();
     parcel.records->for_each([&](const Offer& offer, Instant base, std::uint32_t layout) {
-      RunTable& table = leaving->contains(offer.key.sensor) ? *part.records : *staying;
+      RunTable& table = split.leaves(offer.key.sensor) ? *part.records : *staying;
       table.add(offer, offer.flags, {base}, layout);
     });
     context_.give_back(std::exchange(parcel.records, std::move(staying)));

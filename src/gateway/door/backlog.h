@@ -39,13 +39,17 @@ class Backlog : public ParcelQueue {
   // These came before all that it has, and hold the seal until they are judged.
   void put_back(const std::vector<Held>& records);
 
+  // Of another run, which may have come before, between or after those that it has.
+  void merge(std::vector<Parcel> parcels);
+
   // Every record that had reached the gateway by then has been let in.
   Instant drained() const {
     return empty() ? context_.drained : std::min(context_.drained, front().drained);
   }
 
-  // The same, but for untimed records, which hold no seal unless they are a pair's.
+  // The same, but for untimed records, unless they are a pair's or it is told to hold for them.
   Instant timed_drained() const;
+  void hold_for_untimed(bool holds) { holds_for_untimed_ = holds; }
 
   // Another gateway has had all that has come so far.
   void mark_overheard();
@@ -81,6 +85,7 @@ class Backlog : public ParcelQueue {
 
   Sensors& sensors_;
   std::vector<RunEnd> runs_;  // By sensor. Its run in the open draft is of much older records.
+  bool holds_for_untimed_ = false;
 };
 
 // Parcels for the records, in order.

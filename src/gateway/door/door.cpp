@@ -19,7 +19,16 @@ constexpr Duration repeats_remembered = 60s;
 
 Instant Door::observe_unusual(std::uint32_t index, Offer& offer) {
   offer.flags &= ~(flag::corrected | flag::lifted | (own_flags & ~came_in_another_boot));
-  if (is_untimed(offer.flags)) return context_.clock;
+  if (is_untimed(offer.flags)) {
+    if (!context_.dates_untimed()) return context_.clock;
+    const Uptime came = context_.came(offer);
+    if (!context_.clock_confirmed) {
+      set_came(offer, came);
+      offer.flags |= unjudged;
+    }
+    offer.time = SensorTime{context_.clock_at(came).time_since_epoch()};
+    return instant_of(offer.time);
+  }
   if ((offer.flags & flag::leap_second) == 0)
     return group_.sensors.observe(index, offer, offer.flags);
   group_.sensors.clock(index).on_leap_marked(context_.clock);
@@ -30,7 +39,7 @@ bool Door::turn_away(std::uint32_t index, const Offer& offer, Instant base,
                      const Arrival& arrival) {
   Sensors& sensors = group_.sensors;
   if (group_.claims.is_denied(index)) {
-    if (group_.logs_when_denied(offer.flags)) {
+    if (group_.logs_when_denied(offer.flags, arrival)) {
       group_.late.add(offer, base, sensors.hot(index).layout, arrival);
     } else {
       sensors.refuse(index, offer);

@@ -10,6 +10,9 @@ namespace freezeframe::gateway {
 struct Stay {
   GroupId group{};
   std::optional<BatchId> last;  // With the note of its move. An earlier release did not say.
+  // The place, among all the sensor's groups in the catalogue, of the one that it then went to. It
+  // tells one stay there from another. Zero if the note is of an earlier release.
+  std::uint32_t went_on_to = 0;
 };
 
 // Adds the group if it is not there already.

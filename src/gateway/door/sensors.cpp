@@ -202,7 +202,16 @@ Instant Sensors::observe_clock(std::uint32_t index, const Offer& offer, std::uin
 Instant Sensors::work_out_base(std::uint32_t index, Offer& offer, Instant stamp) const {
   const bool lifted = (offer.flags & flag::lifted) != 0;
   offer.flags &= ~flag::lifted;
-  if (is_untimed(offer.flags)) return std::min(stamp, context_.clock);
+  if (is_untimed(offer.flags)) {
+    if (!context_.dates_untimed()) return std::min(stamp, context_.clock);
+    Instant time = lifted ? instant_of(offer.time) : stamp;
+    if ((offer.flags & unjudged) != 0 && context_.clock_confirmed) {
+      time = context_.clock_at(came_of(offer));
+      offer.flags &= ~unjudged;
+    }
+    offer.time = SensorTime{std::min(time, context_.clock).time_since_epoch()};
+    return instant_of(offer.time);
+  }
   if ((offer.flags & flag::leap_second) != 0) return end_of_leap_second(stamp);
   const bool corrected = (offer.flags & flag::corrected) != 0;
   if (corrected && !lifted)

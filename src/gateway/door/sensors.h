@@ -189,9 +189,9 @@ class Sensors {
   // The base time of a record that was kept with this stamp: less any lift, and with any correction
   // that has been inherited since. One that is `unjudged` is judged, if it now can be.
   Instant base_again(std::uint32_t index, Offer& offer, Instant stamp) const {
-    const bool stands = hot_[index].trusted && (offer.flags & flag::lifted) == 0;
+    const bool stands = hot_[index].trusted && (offer.flags & (flag::lifted | flag::untimed)) == 0;
     const Instant base = stands ? stamp : work_out_base(index, offer, stamp);
-    if ((offer.flags & unjudged) != 0) [[unlikely]]
+    if ((offer.flags & (unjudged | flag::untimed)) == unjudged) [[unlikely]]
       judge_arrival(index, offer, base);
     return base;
   }

@@ -202,7 +202,7 @@ std::size_t LateLane::sort(Parcel parcel) {
     }
     const bool ready = sensors.is_ready(item.index);
     const bool denied = !ready && group_.claims.is_denied(item.index);
-    if (denied && !group_.logs_when_denied(item.offer.flags) &&
+    if (denied && !group_.logs_when_denied(item.offer.flags, item.arrival) &&
         (is_own(item.arrival.origin) || group_.claims.stopped() || !group_.side.is_open())) {
       sensors.refuse(item.index, item.offer);
     } else if (!ready && !denied) {
@@ -259,14 +259,16 @@ std::size_t LateLane::resolve(Parcel parcel) {
 // The key has no verdict in any batch up to `frontier`.
 void LateLane::place(const Item& item, Held::Search search, Instant frontier) {
   const bool ready = group_.sensors.is_ready(item.index);
+  const bool needs_its_writer =
+      is_untimed(item.offer.flags) && !(group_.claims.is_denied(item.index) &&
+                                        group_.logs_when_denied(item.offer.flags, item.arrival));
   if (ready && !group_.is_late(item.index, item.offer.flags, item.base)) {
     RARE_PATH("gateway: a record rejoins the live lane");
     Held held(item.offer, item.base, item.arrival);
     held.search = search;
     group_.drafts.open().hurry();
     group_.waiting.push(item.index, std::move(held));
-  } else if (!ready &&
-             (is_untimed(item.offer.flags) || item.base > frontier + context_.dataset->max_skew)) {
+  } else if (!ready && (needs_its_writer || item.base > frontier + context_.dataset->max_skew)) {
     hand_to_writer(item);
   } else if (group_.put_off.has(item.base) || !log(item, frontier)) {
     defer(item);

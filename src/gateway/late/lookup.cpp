@@ -136,6 +136,15 @@ void Lookup::on_message(GroupId from, const KeyMessage& message) {
     return;
   }
   round_->unanswered.erase(from);
+  // A key is saved only once, so a former group, which may be down, has nothing to add to that.
+  std::erase_if(round_->unanswered, [this](auto& each) {
+    auto* ask = std::get_if<AskVerdicts>(&each.second);
+    if (ask == nullptr || each.first == group_.id) return false;
+    return std::ranges::all_of(ask->keys, [this](const Key& key) {
+      const std::optional<Judged> first = first_of(key);
+      return first && first->verdict == Verdict::saved;
+    });
+  });
   if (answered()) repeats_.start(0, group_.drafts.seal());
 }
 

@@ -12,18 +12,23 @@ using Search = Held::Search;
 // For fewer records, it does not pay to open their sensor's window.
 constexpr std::size_t plain_line_min = 3;
 
+// An automatic key may be this far ahead of the clock that it was made by.
+constexpr Duration key_lead_max = 2ms;
+
 }  // namespace
 
 // ---- Ways in ----
 
-bool LiveLane::save_if_plain_untimed(std::uint32_t index, Offer& offer) {
+bool LiveLane::save_if_plain_untimed(std::uint32_t index, Offer& offer, Instant base) {
   if ((offer.flags & not_plain) != flag::untimed || !offer.causes.empty()) return false;
   Hot& hot = group_.sensors.hot(index);
+  const Instant time = context_.dates_untimed() ? base : context_.clock;
   const std::optional<Stamp> stamp =
-      hot.window.save_untimed(offer.key, std::max(context_.clock, group_.drafts.seal() + 1ns));
+      hot.window.save_untimed(offer.key, std::max(time, group_.drafts.seal() + 1ns));
   if (!stamp) return false;
-  offer.time = SensorTime{context_.clock.time_since_epoch()};
-  const std::uint32_t lifted = stamp->logical > 0 ? flag::lifted : 0;
+  offer.time = SensorTime{time.time_since_epoch()};
+  const Stamp own{context_.dates_untimed() ? time : stamp->instant};
+  const std::uint32_t lifted = *stamp > own ? flag::lifted : 0;
   group_.drafts.open().save(offer, offer.flags | lifted, *stamp, hot.layout, hot.latest, hot.run);
   return true;
 }
@@ -233,7 +238,8 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
   if (search != Search::found_nothing && !group_.sensors.is_new(index, offer.key)) {
     return Wait::look_up;
   }
-  if (group_.is_late(index, offer.flags, base)) {
+  const bool overtaken = is_overtaken(index, offer, base, arrival);
+  if (group_.is_late(index, overtaken ? 0 : offer.flags, base)) {
     reject(index, offer, base, verdict_when_late(offer.flags));
   } else if (!is_untimed(offer.flags) && is_future(offer.flags, base)) {
     reject(index, offer, base, Verdict::future);
@@ -249,13 +255,27 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
     if (causes.state == CauseState::failed) {
       reject(index, offer, base, Verdict::cause_rejected);
     } else {
-      stamp(index, offer, base, causes.least);
+      stamp(index, offer, base, causes.least, overtaken || !is_untimed(offer.flags));
     }
     effect_judged_ = effect_judged_ || !offer.causes.empty();
   }
   group_.drafts.open().include(arrival);
   if (search == Search::found_nothing) group_.sensors[index].unsure_until = context_.now.steady;
   return Wait::nothing;
+}
+
+// An untimed record is stamped after all of its sensor's. But one that another run has left may
+// turn up after newer ones are saved, and every later picture would then show the older value. So
+// such a record goes by its time. An automatic key says when it was made, though its stamp may be
+// lifted.
+bool LiveLane::is_overtaken(std::uint32_t index, const Offer& offer, Instant base,
+                            const Arrival& arrival) {
+  if (!is_untimed(offer.flags) || !context_.is_left(arrival) || !is_automatic(offer.key))
+    return false;
+  const auto latest = group_.sensors.stamper(index).tail(offer.key.sensor).latest;
+  if (!latest || latest->stamp.instant <= base || !is_automatic(latest->key)) return false;
+  const Instant made{Duration{std::min<std::uint64_t>(latest->key.seq, INT64_MAX)}};
+  return latest->key.seq > offer.key.seq && made > base + key_lead_max;
 }
 
 // The missing record may have a cause that is stamped later than this one would be. Then it could
@@ -282,24 +302,26 @@ Causes::Outcome LiveLane::outcome_of(const Offer& offer, const Arrival& arrival,
                             {offer.key, arrival.came_by(), holds_seal, first_in_line});
 }
 
-void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least) {
+void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least, bool by_time) {
   CHECK((offer.flags & own_flags & ~came_before_due) == 0,
         "only a record that is known to have come in time is saved");
   Sensors& sensors = group_.sensors;
   const Instant seal = group_.drafts.seal();
+  Instant own = base;
   if (is_untimed(offer.flags)) {
-    base = std::max({context_.clock, seal + 1ns, sensors[index].arrived_after + 1ns});
-    offer.time = SensorTime{context_.clock.time_since_epoch()};
+    const Instant time = context_.dates_untimed() ? base : context_.clock;
+    offer.time = SensorTime{time.time_since_epoch()};
+    base = std::max({time, seal + 1ns, sensors[index].arrived_after + 1ns});
+    if (!context_.dates_untimed()) own = base;
   } else {
     sensors.check_rising(index, offer.key, base);
   }
   Stamper& stamper = sensors.stamper(index);
-  const bool timed = !is_untimed(offer.flags);
   const std::optional<Stamp> stamp =
-      stamper.place(offer.key, base, timed, std::max(Stamp{base}, least));
+      stamper.place(offer.key, base, by_time, std::max(Stamp{base}, least));
   if (!stamp) return reject(index, offer, base, Verdict::out_of_order);
   Hot& hot = sensors.hot(index);
-  const std::uint32_t lifted = *stamp > Stamp{base} ? flag::lifted : 0;
+  const std::uint32_t lifted = *stamp > Stamp{own} ? flag::lifted : 0;
   group_.drafts.open().save(offer, offer.flags | lifted, *stamp, hot.layout, hot.latest, hot.run);
   stamper.forget_through(seal);
   // A device's frame that is numbered by its time is not evenly spaced.
@@ -313,7 +335,7 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
 }
 
 void LiveLane::reject(std::uint32_t index, const Offer& offer, Instant base, Verdict verdict) {
-  if (is_untimed(offer.flags))
+  if (is_untimed(offer.flags) && !context_.dates_untimed())
     base = context_.clock;  // It may have come before that was confirmed.
   group_.sensors.pass(index, offer.key);
   Hot& hot = group_.sensors.hot(index);

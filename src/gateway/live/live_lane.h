@@ -35,7 +35,7 @@ class LiveLane {
   }
 
   // The same for a record with an automatic key and no time, which it is given.
-  bool save_if_plain_untimed(std::uint32_t index, Offer& offer);
+  bool save_if_plain_untimed(std::uint32_t index, Offer& offer, Instant base);
 
   // The same for all usual ones among kept records, a run at a time. The open draft must have room
   // for the whole table. Gives the other rows, none of which a record of its own sensor has passed.
@@ -72,10 +72,11 @@ class LiveLane {
   void set_wait(Waiting::Line& line, Wait wait) const;
   Wait judge(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival,
              Held::Search search);
+  bool is_overtaken(std::uint32_t index, const Offer& offer, Instant base, const Arrival& arrival);
   bool follows_gap(std::uint32_t index, const Key& key) const;
   Instant gap_end(std::uint32_t index, Instant base, Uptime came) const;
   Causes::Outcome outcome_of(const Offer& offer, const Arrival& arrival, bool first_in_line);
-  void stamp(std::uint32_t index, Offer offer, Instant base, Stamp least);
+  void stamp(std::uint32_t index, Offer offer, Instant base, Stamp least, bool by_time);
   void reject(std::uint32_t index, const Offer& offer, Instant base, Verdict verdict);
 
   Context& context_;

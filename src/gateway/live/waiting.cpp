@@ -19,10 +19,12 @@ constexpr std::size_t room_kept = 64;
 }  // namespace
 
 // The other of a pair lets go of what the frontier has passed, so there an untimed record holds it.
+// So does an earlier run's while its key is looked up, so that those behind it keep their times.
 Instant Waiting::own_hold(const Held& held) const {
   if (!is_untimed(held.flags)) return held.base > drafts_.seal() ? held.base : end_of_time;
-  return context_.policy.untimed_holds_seal ? std::max(held.base, drafts_.seal() + 1ns)
-                                            : end_of_time;
+  const bool holds =
+      context_.policy.untimed_holds_seal || (context_.is_left(held.arrival) && held.causes.empty());
+  return holds ? std::max(held.base, drafts_.seal() + 1ns) : end_of_time;
 }
 
 // A line is nearly always in order of its keys, and after a stall it is long.

@@ -32,6 +32,7 @@ struct SpoolLabel {
   Instant machine_started;  // What its run's clock would have shown at the uptime zero.
   // What the run's sensors would add to that, if it was not confirmed. A later label knows better.
   Duration sensors_correction{};
+  std::optional<std::uint64_t> settings_version;  // Of the catalogue by which its run went.
 };
 
 // What is known, in a later run, of when an earlier one heard its records.

@@ -36,7 +36,7 @@ bool may_join(const Parcel& first, const Parcel& next) {
          first.extent->offset + first.extent->size == next.extent->offset &&
          first.extent->size + next.extent->size <= Parcel::bytes_max &&
          first.count + next.count <= joined_count_max && first.has_untimed == next.has_untimed &&
-         first.arrival.origin == next.arrival.origin;
+         first.arrival.origin == next.arrival.origin && first.sensors == next.sensors;
 }
 
 }  // namespace

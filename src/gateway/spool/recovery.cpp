@@ -28,6 +28,10 @@ void add_sensors_of_entry(File& file, std::uint64_t offset, std::set<SensorId>& 
   }
 }
 
+void note_written(Spool::LastWritten& last, std::uint64_t version, Instant at) {
+  last[version] = std::max(last[version], at);
+}
+
 }  // namespace
 
 void Spool::recover(std::optional<Instant> lost_from) {
@@ -142,6 +146,8 @@ Result<> Spool::read_labels(Left& left, bool killed) {
     if (label) {
       left.life = label->life;
       left.written = std::max(left.written, label->written);
+      if (label->settings_version)
+        note_written(left.last_written, *label->settings_version, label->written);
       file.heard_after = label->heard_after;
       file.sensors_correction = label->sensors_correction;
       offset += label->body_size;
@@ -163,9 +169,20 @@ Result<> Spool::read_labels(Left& left, bool killed) {
                                .has_untimed = label->has_untimed,
                                .left_at = label->unconfirmed_at ? end_of_time : label->written,
                                .left_drained = label->drained,
+                               .left_came = arrival_of(*label),
                                .extent = {{left.file, start, offset - start}}});
   }
   return {};
+}
+
+// Within one boot the uptimes put all runs' records in order, whatever their clocks showed.
+Uptime Spool::arrival_of(const SpoolLabel& label) const {
+  if (label.arrived <= beginning_of_time) return long_ago;
+  const Uptime now = context_.now.steady;
+  if (!is_same_boot(label.boot, boot_)) return std::min(Uptime{}, now);
+  const Duration uptime =
+      nearest_stampable(label.arrived) - nearest_stampable(label.machine_started);
+  return std::clamp(Uptime{uptime}, long_ago, now);
 }
 
 // Their arrivals become uptimes from before this run, in the same order.
@@ -175,7 +192,9 @@ void Spool::order_what_is_left() {
     left.file->newest = long_ago;
     for (auto& dated : left.parcels) all.emplace_back(&left, &dated);
   }
-  std::ranges::stable_sort(all, {}, [](const auto& each) { return each.second->first; });
+  std::ranges::stable_sort(all, {}, [](const auto& each) {
+    return std::pair(each.second->second.left_came, each.second->first);
+  });
   for (const auto& [left, dated] : all) {
     dated->second.arrival = {last_left_ += 1ns, context_.now.steady, never, Origin::recovered};
     left->file->newest = last_left_;
@@ -211,10 +230,13 @@ void Spool::leave_unsent(const Left& left) {
 // in the spool until it has the group and their sensors, or is known to be whole.
 std::map<GroupId, Spool::Remains> Spool::take_remains() {
   std::set<GroupId> waiting;
+  awaits_sensors_ = false;
   std::erase_if(left_, [&](const Left& left) {
     if (is_in_catalog(left)) return false;
     const auto must_fetch = [this](SensorId id) { return context_.must_fetch(id); };
-    if (std::ranges::count_if(left.sensors, must_fetch) > 0 || context_.catalog_fetches == 0) {
+    const bool fetches = std::ranges::count_if(left.sensors, must_fetch) > 0;
+    awaits_sensors_ = awaits_sensors_ || fetches;
+    if (fetches || context_.catalog_fetches == 0) {
       waiting.insert(left.group);
       return false;
     }
@@ -231,14 +253,15 @@ std::map<GroupId, Spool::Remains> Spool::take_remains() {
     if (waiting.contains(left.group)) {
       left_.push_back(std::move(left));
     } else if (!left.parcels.empty()) {
-      remains[left.group].sensors.merge(left.sensors);
+      Remains& own = remains[left.group];
+      own.sensors.insert(left.sensors.begin(), left.sensors.end());
+      own.heard_after = std::min(own.heard_after, left.file->heard_after);
+      for (const auto& [version, at] : left.last_written)
+        note_written(own.last_written, version, at);
+      const auto sensors = std::make_shared<const std::set<SensorId>>(std::move(left.sensors));
       for (auto& dated : left.parcels)
-        remains[left.group].parcels.push_back(std::move(dated.second));
+        own.parcels.emplace_back(std::move(dated.second)).sensors = sensors;
     }
-  }
-  for (auto& [group, each] : remains) {
-    std::ranges::sort(each.parcels, {},
-                      [](const Parcel& parcel) { return parcel.arrival.earliest; });
   }
   return remains;
 }

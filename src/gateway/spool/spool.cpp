@@ -104,11 +104,17 @@ Shares Spool::shares() const {
   return shares;
 }
 
-// At a clean stop no group has more to come, so each may take whatever is left.
+// A group has its reserve whatever the others have taken, as they may have before it had a sensor
+// here, or under a higher limit. At a clean stop the rest is given out too. But the reserves within
+// a fixed limit are left for the next run, since the disk may have no more room.
 bool Spool::has_room(GroupId group, std::uint64_t bytes) {
   const std::uint64_t used = bytes_of_[group];
+  const Shares shares = this->shares();
+  if (bytes <= shares.own_room(used)) return true;
   const bool fits = bytes_ + bytes <= limit_;
-  if (fits && (closing_ || bytes <= shares().room(used))) return true;
+  const std::uint64_t last_room =
+      context_.setup.options.spool_bytes ? shares.last_room(used) : UINT64_MAX;
+  if (fits && bytes <= (closing_ ? last_room : shares.room(used))) return true;
   RARE_PATH("gateway: the spool is full");
   on_trouble({ErrorCode::overloaded,
               fits ? fmt::format("group {}'s share of it is full, at {} bytes", raw(group), used)
@@ -165,6 +171,9 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
   SpoolLabel stored{earliest < started_at_ ? beginning_of_time : context_.clock_at(earliest),
                     context_.clock, label.drained, context_.greatest_base_of(label),
                     label.has_untimed};
+  // A copy of an earlier run's records must not pass older ones that are in that run's files.
+  if (label.left_came > long_ago) stored.arrived = context_.clock_at(*label.left_came);
+  stored.settings_version = context_.dataset->settings_version;
   if (!context_.clock_confirmed) {
     stored.unconfirmed_at = context_.clock_read_at;
     stored.greatest_base = label.greatest_base;
@@ -193,7 +202,7 @@ std::optional<SpoolExtent> Spool::write(GroupId group, const Parcel& label, RunT
 
 Duration Spool::hear_sensors(const RunTable& records) {
   records.for_each([this](const Offer& offer, Instant base, std::uint32_t /*layout*/) {
-    if ((offer.flags & unjudged) == 0) return;
+    if ((offer.flags & (unjudged | flag::untimed)) != unjudged) return;
     sensors_time_.hear(raw(offer.key.sensor),
                        base.time_since_epoch() - came_of(offer).time_since_epoch());
   });
@@ -327,14 +336,33 @@ void Spool::start_sync() {
   });
 }
 
-// Each goes by its own group, or a stuck group would keep every other's files too.
+void Spool::on_moved(const std::set<SensorId>& sensors, GroupId from, GroupId to, bool takes_all) {
+  for (const SensorId sensor : sensors) lodgings_.on_moved(sensor, from, to, takes_all);
+  for (const FilePtr& file : files_) {
+    if (file->group == from || file->moved_to.contains(from)) file->moved_to.insert(to);
+  }
+}
+
+// Each goes by the groups that have its records, or a stuck group would keep every other's files.
+Uptime Spool::oldest_in(const SpoolFile& file, const Pending& pending) {
+  const bool is_left = file.begun == long_ago;
+  if (is_left ? has_remains() : file.begun <= pending.rerouted_at) return pending.oldest;
+  const auto oldest_of = [&](const auto& groups) {
+    Uptime oldest = never;
+    for (const GroupId group : groups) oldest = std::min(oldest, pending.of_group.at(group));
+    return oldest;
+  };
+  if (is_left) return oldest_of(lodgings_.of(file.group) | std::views::keys);
+  return std::min(pending.of_group.at(file.group), oldest_of(file.moved_to));
+}
+
 void Spool::forget_spent(const Pending& pending) {
   std::erase_if(current_, [&](const auto& entry) {
     const SpoolFile& file = *entry.second;
-    return std::min(file.newest, file.begun + rest) < pending.oldest_in(file);
+    return std::min(file.newest, file.begun + rest) < oldest_in(file, pending);
   });
   std::erase_if(files_, [&](const FilePtr& file) {
-    if (file->newest >= pending.oldest_in(*file)) return false;
+    if (file->newest >= oldest_in(*file, pending)) return false;
     // Until its span is told, a damaged file may be all that shows it.
     if (file->end == SpoolFile::End::set_aside && lost_.is_owed()) return false;
     bytes_ -= file->size;

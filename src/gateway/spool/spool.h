@@ -7,6 +7,7 @@
 // that.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <map>
 #include <set>
 
@@ -14,6 +15,7 @@
 #include "gateway/context.h"
 #include "gateway/shares.h"
 #include "gateway/spool/entry.h"
+#include "gateway/spool/lodgings.h"
 #include "gateway/spool/lost_span.h"
 #include "gateway/spool/marker.h"
 #include "gateway/spool/safety.h"
@@ -30,14 +32,15 @@ struct SpoolFile {
 
   std::string path;
   GroupId group{};
-  std::uint64_t size = 0;     // With what is still to be written.
-  std::uint64_t written = 0;  // This much can be read back.
-  std::uint64_t kept = 0;     // And this much is in the marker.
-  bool failed = false;        // No more will be.
-  bool torn = false;          // A sync has failed, which may have undone writes.
+  boost::container::flat_set<GroupId> moved_to;  // Records of this run may have gone there since.
+  std::uint64_t size = 0;                        // With what is still to be written.
+  std::uint64_t written = 0;                     // This much can be read back.
+  std::uint64_t kept = 0;                        // And this much is in the marker.
+  bool failed = false;                           // No more will be.
+  bool torn = false;                             // A sync has failed, which may have undone writes.
   Uptime begun;
   Uptime newest = long_ago;  // None of its records arrived after this.
-  Instant heard_after;       // As in its labels.
+  Instant heard_after;       // As its labels say.
   Uptime heard_at;           // The same, in case the clock is moved.
   End end = End::removed;
   Bytes pending;
@@ -61,22 +64,22 @@ class Spool {
   // A record's time is a little before its arrival, and a span should cover both.
   static constexpr Duration span_slack = 50ms;
 
+  // By the `settings_version` of the catalogue that their run then had.
+  using LastWritten = std::map<std::uint64_t, Instant>;
+
   // What earlier runs left for one group.
   struct Remains {
-    std::vector<Parcel> parcels;  // In order of arrival.
+    std::vector<Parcel> parcels;
     std::set<SensorId> sensors;
+    Instant heard_after = end_of_time;
+    LastWritten last_written;
   };
 
   // No record without a verdict arrived before these moments.
   struct Pending {
     Uptime oldest;
-    Uptime
-        crossed_at;  // A file that was begun by then may have records that another group has now.
+    Uptime rerouted_at;  // A file that this run had begun by then may have any group's records.
     boost::container::flat_map<GroupId, Uptime> of_group;
-
-    Uptime oldest_in(const SpoolFile& file) const {
-      return file.begun > crossed_at ? of_group.at(file.group) : oldest;
-    }
   };
 
   Spool(Context& context, Disk& disk, Workers& workers)
@@ -103,8 +106,14 @@ class Spool {
   // another life of the dataset. Such files are never sent, and never removed.
   std::map<GroupId, Remains> take_remains();
   bool has_remains() const { return !left_.empty(); }
+  bool awaits_sensors() const { return awaits_sensors_; }  // Only for those to be fetched.
   bool had_remains() const { return had_remains_; }
   const std::vector<std::string>& unsent_files() const { return unsent_files_; }
+
+  // Tell it which writer is given a sensor's remains, and of each move. Unless that `takes_all`,
+  // the writer that the sensor leaves may still have some of its records.
+  void on_placed(GroupId named, SensorId sensor, GroupId at) { lodgings_.add(named, sensor, at); }
+  void on_moved(const std::set<SensorId>& sensors, GroupId from, GroupId to, bool takes_all);
 
   // Whether such records are to be written in this review. After a failed write, any may be
   // missing.
@@ -170,6 +179,7 @@ class Spool {
     GroupId group{};
     Life life{};
     Instant written;
+    LastWritten last_written;
     std::set<SensorId> sensors;
     std::vector<std::pair<Instant, Parcel>> parcels;  // With when they arrived.
   };
@@ -179,6 +189,7 @@ class Spool {
   void add_to_lost_span(Instant from);
   void recover_file(const std::string& path, GroupId group, const std::optional<Marker>& killed);
   Result<> read_labels(Left& left, bool killed);
+  Uptime arrival_of(const SpoolLabel& label) const;
   void order_what_is_left();
   bool is_of_another_life(const Left& left) const;
   bool is_in_catalog(const Left& left) const;
@@ -197,6 +208,7 @@ class Spool {
   const FilePtr& file_for(GroupId group);
   void start_write(const FilePtr& file);
   void start_sync();
+  Uptime oldest_in(const SpoolFile& file, const Pending& pending);
   void forget_spent(const Pending& pending);
   Shares shares() const;
   bool has_room(GroupId group, std::uint64_t bytes);
@@ -233,6 +245,8 @@ class Spool {
   std::vector<Left> left_;
   Uptime last_left_ = long_ago;  // The arrival of the last of their parcels.
   bool had_remains_ = false;
+  bool awaits_sensors_ = false;
+  Lodgings lodgings_;
   std::vector<std::string> unsent_files_;
   LostSpan lost_;
 

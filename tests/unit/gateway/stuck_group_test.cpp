@@ -111,6 +111,56 @@ TEST_F(StuckGroup, ShedsNoFrameThatItsSourceHasKept) {
   EXPECT_EQ(name_of(gateway.answer(kept.ticket).verdict), "saved");
 }
 
+TEST_F(StuckGroup, TakesNoRoomFromAnotherForFramesThatItsSourceHasKept) {
+  Station& gateway = start(true);
+  rig.pause_group(1, true);
+  send_for(6000);
+  const Bytes values(sizeof(double));
+  for (std::uint64_t seq = 1; seq <= buffer_bytes / sizeof(Offer) * 4; ++seq) {
+    const Offer kept{.key = {stuck, 2, seq},
+                     .time = SensorTime{rig.now().time_since_epoch()},
+                     .values = values,
+                     .ticket = kept_frame_bit + seq};
+    gateway.core().offer({&kept, 1}, gateway.seat.now());
+  }
+  send_for(500);
+  rig.run_for(50ms);
+  EXPECT_EQ(rig.stored(0).size(), times.size());
+  EXPECT_EQ(gateway.core().status().lost, gateway.core().status().shed);
+}
+
+TEST_F(StuckGroup, LeavesAnothersReserveThroughCleanStops) {
+  start(true);
+  rig.pause_group(1, true);
+  const auto restart = [&] {
+    gateways.front()->stop();
+    gateways = {&rig.add_gateway({healthy, stuck}, options_for(true), false)};
+  };
+  for (int run = 0; run < 2; ++run) {
+    send_for(4000);
+    restart();
+  }
+  send_for(1000);
+  rig.pause_group(0, true);
+  send_for(300);
+  restart();
+  EXPECT_LE(gateways.front()->core().status().spooled_bytes, spool_bytes);
+  rig.pause_group(0, false);
+  rig.run_for(1s);
+  EXPECT_EQ(rig.stored(0).size(), times.size());
+}
+
+TEST_F(StuckGroup, CountsAShedFrameOnceAndWithItsTime) {
+  Station& gateway = start(true);
+  rig.pause_group(1, true);
+  send_for(6000);
+  gateway.core().take_shed();
+  const Instant time = rig.now() - 2s;
+  EXPECT_EQ(name_of(gateway.write({stuck, 1 << 20, time}).verdict), "overloaded");
+  EXPECT_LE(gateway.core().take_shed().value().span.from, time);
+  EXPECT_EQ(gateway.core().status().rejected, 0U);
+}
+
 // Each sensor began in the other's group.
 class StuckFormerGroup : public StuckGroup, public testing::WithParamInterface<bool> {};
 
