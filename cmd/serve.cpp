@@ -5,7 +5,6 @@
 
 #include "bench/run/schedule.h"
 #include "command.h"
-#include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
 #include "runtime/threads.h"
 #include "web/routes.h"
@@ -24,16 +23,11 @@ struct Options {
   bool allow_writes = false;
 };
 
-// It must be no other server's, and the same in the next run, which may have another address or
-// host name. A folder that cannot keep the name keeps no records either.
-Result<std::string> default_slot(const Address& address, const std::filesystem::path& spool) {
-  const std::filesystem::path file = spool / "serve-slot";
-  if (std::error_code unused; std::filesystem::exists(file, unused)) return read_whole_file(file);
+// It must be no other server's. The spool keeps it, since the next run may have another address.
+std::string default_slot(const Address& address) {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
-  std::string slot = fmt::format("serve {} on {}", address.text(), host.data());
-  if (make_folders(spool)) std::ignore = replace_whole_file(file, slot);
-  return slot;
+  return fmt::format("serve {} on {}", address.text(), host.data());
 }
 
 [[noreturn]] void exit_with(const Result<>& outcome) {
@@ -63,9 +57,9 @@ Result<> run(Options options) {
   if (has_spool && !options.allow_writes && !admin->cluster().uses_tls())
     return fail(ErrorCode::usage, "--spool is for writes, which without TLS need --allow-writes");
   web::Server server = TRY(web::Server::listen(admin->cluster(), *address));
-  if (has_spool && options.gateway.slot.empty())
-    options.gateway.slot = TRY(default_slot(*address, options.gateway.spool));
   web::Site site(std::move(admin), options.gateway);
+  if (has_spool && options.gateway.slot.empty())
+    TRY(site.writers.use_kept_slot(default_slot(*address)));
   site.allows_writes = options.allow_writes;
   // Unlike fmt::print, a stream does not throw if nobody reads it.
   if (const Result<std::string> url = server.url()) {

@@ -1,5 +1,7 @@
 #include <unistd.h>
 
+#include <csignal>
+
 #include "bench/run/schedule.h"
 #include "command.h"
 #include "runtime/monitoring/log.h"
@@ -31,6 +33,7 @@ Result<> run(Options options) {
   }
   std::optional<bench::Interruptions> interruptions;
   if (!options.gateway.spool.empty()) {
+    std::signal(SIGPIPE, SIG_IGN);  // It is a service, and its sender must not end with a reader.
     interruptions.emplace();
     lines.should_stop = [&] { return interruptions->next(0ns) != 0 || interruptions->have_come(); };
     start_logging();

@@ -101,6 +101,11 @@ bool may_have_more(const KeptLog& former, const Catalog& catalog, const std::str
           is->lost_labels.size() != was->lost_labels.size());
 }
 
+Result<std::string> read_if_there(const fs::path& path) {
+  Result<std::string> bytes = read_whole_file(path, SIZE_MAX);
+  return bytes || bytes.error().code != ErrorCode::not_found ? bytes : std::string();
+}
+
 }  // namespace
 
 Bytes encode_catalog_copy(const KeptLog& log) { return encode(log, log.first(), log.base); }
@@ -162,26 +167,27 @@ bool CatalogCopy::recall(bool directory_is_silent) {
 }
 
 // Both of a pair may share it. One that cannot be brought up to date is left to grow old.
-void CatalogCopy::keep() {
-  if (path_.empty()) return;
+Result<> CatalogCopy::keep() {
+  if (path_.empty()) return {};
   const CatalogPtr catalog = admin_.cached();
   if (std::exchange(kept_, catalog) == catalog && catalog->version == version_) {
     std::error_code error;
     fs::last_write_time(path_, fs::file_time_type::clock::now(), error);
-    if (!error) return;
+    if (!error) return {};
   }
   const KeptLog log = admin_.copy();
-  if (log.base == base_ && append(log)) return;
-  const std::string bytes = read_whole_file(path_, SIZE_MAX).value_or("");
+  if (log.base == base_ && append(log)) return {};
+  inode_ = size_ = version_ = 0;  // The next call reads it back, since its partner may replace it.
+  const std::string bytes = TRY(read_if_there(path_));
   const bool is_first_snapshot = log.base && !base_;
   const auto former =
       is_first_snapshot ? decode_catalog_copy(formats::as_bytes(bytes)) : std::nullopt;
   if (Parts(formats::as_bytes(bytes), 0).contradict(log) ||
       (former && may_have_more(*former, *catalog, dataset_)))
-    set_aside();
-  inode_ = size_ = version_ = 0;  // The next call reads it back, since its partner may replace it.
-  if (replace_whole_file(path_, formats::as_text(encode_catalog_copy(log)), Secrecy::owner_only))
-    base_ = log.base;
+    TRY(set_aside());
+  TRY(replace_whole_file(path_, formats::as_text(encode_catalog_copy(log)), Secrecy::owner_only));
+  base_ = log.base;
+  return {};
 }
 
 bool CatalogCopy::append(const KeptLog& log) {
@@ -215,13 +221,15 @@ bool CatalogCopy::append(const KeptLog& log) {
   return true;
 }
 
-void CatalogCopy::set_aside() {
-  const auto log = read_catalog_copy(path_);
-  if (!log) return;
+Result<> CatalogCopy::set_aside() {
+  const std::string bytes = TRY(read_if_there(path_));
+  const auto log = decode_catalog_copy(formats::as_bytes(bytes));
+  if (!log) return {};
   const std::uint64_t mark = checksum_of({.entries = log->entries, .first = log->first()}) ^
                              (log->base ? log->base->trace.last_checksum : 0);
-  std::error_code error;
-  fs::rename(path_, fmt::format("{}.{:016x}{}", stem_, mark, extension), error);
+  const std::string aside = fmt::format("{}.{:016x}{}", stem_, mark, extension);
+  if (::rename(path_.c_str(), aside.c_str()) != 0) return fail_errno("set aside", path_.native());
+  return sync_names_in(path_.parent_path());
 }
 
 }  // namespace freezeframe::gateway

@@ -26,7 +26,8 @@ std::vector<std::filesystem::path> catalog_copies_in(const std::filesystem::path
 // Whether a gateway with this spool and slot has ever had a catalogue with its dataset.
 bool has_catalog_copy(const GatewayOptions& options, std::string_view cluster);
 
-// Without a spool and a slot it does nothing. Nor does it report errors, since nothing needs it.
+// Without a spool and a slot it does nothing. A copy that cannot be read or set aside is never
+// replaced, since it may be all that names the sensors of a stranded spool.
 class CatalogCopy {
  public:
   // `admin` has fetched nothing yet, or has been given to another of these.
@@ -38,10 +39,10 @@ class CatalogCopy {
   bool recall(bool directory_is_silent = false);
 
   // Call it every second. It appends what is new.
-  void keep();
+  Result<> keep();
 
   // Once its dataset or its cluster is gone. No run will go by it, but an import may need it.
-  void set_aside();
+  Result<> set_aside();
 
  private:
   // False if the file must be written afresh.

@@ -9,8 +9,10 @@
 
 #include "admin/admin.h"
 #include "client/catalog_copy.h"
+#include "client/former_sensors.h"
 #include "client/gateway_doubts.h"
 #include "client/gateway_thread.h"
+#include "client/kept_doubts.h"
 #include "client/timing.h"
 #include "directory/scope.h"
 #include "runtime/clock.h"
@@ -26,9 +28,6 @@ using gateway::Event;
 
 // Well within the time after which a script is idle.
 constexpr Duration wake_every = 250ms;
-
-// Of a second each, before the one that counts.
-constexpr int dialling_tries = 2;
 
 std::string owner_name(const GatewayOptions& options) {
   std::array<char, 256> host{};
@@ -66,9 +65,10 @@ Result<> check(const GatewayOptions& options) {
 }
 
 void log_gateway_event(const Event& event, const Dataset& dataset) {
-  constexpr std::array names{
-      "stream_opened",     "stream_closed",   "standing_by",    "sensor_moved", "clock_estimated",
-      "sensor_not_rising", "own_clock_moved", "catalog_needed", "spool_failed", "spool_recovered"};
+  constexpr std::array names{"stream_opened",   "stream_closed",   "standing_by",
+                             "sensor_moved",    "clock_estimated", "sensor_not_rising",
+                             "own_clock_moved", "catalog_needed",  "spool_failed",
+                             "spool_recovered", "name_passed"};
   const bool routine =
       event.kind == Event::Kind::stream_opened || event.kind == Event::Kind::standing_by ||
       event.kind == Event::Kind::sensor_moved || event.kind == Event::Kind::spool_recovered;
@@ -82,11 +82,10 @@ void log_gateway_event(const Event& event, const Dataset& dataset) {
 
 // A catalogue that did not come from the directory's writer, or not all of it in time, does not
 // show that something is missing. So the one returned has what is `wanted`, or else is up to date.
-Result<CatalogPtr> fetch_catalog_with(Admin& admin,
+Result<CatalogPtr> fetch_catalog_with(Admin& admin, Duration patience,
                                       const std::function<bool(const CatalogPtr&)>& wanted) {
   CatalogPtr catalog = admin.cached();
-  if (!wanted(catalog)) catalog = TRY(admin.catalog());
-  if (!wanted(catalog) && admin.stale()) catalog = TRY(admin.catalog(Admin::default_patience));
+  if (!wanted(catalog)) catalog = TRY(admin.catalog(patience));
   if (wanted(catalog) || !admin.stale()) return catalog;
   return fail(ErrorCode::unavailable,
               "the directory does not answer, and the catalogue at hand is too old to go by");
@@ -120,17 +119,23 @@ std::optional<Instant> time_unless_right(Admin& admin, const std::function<Insta
 // Adds to the core's thread the one that keeps in touch with the directory.
 class Gateway::Impl {
  public:
-  Impl(std::unique_ptr<Admin> admin, gateway::CatalogCopy copy, std::unique_ptr<EventLoop> loop,
+  Impl(std::unique_ptr<Admin> admin, gateway::CatalogCopy copy,
+       std::unique_ptr<gateway::FormerSensors> former, std::unique_ptr<EventLoop> loop,
        ClusterFile cluster, GatewayOptions options)
       : admin_(std::move(admin)),
         copy_(std::move(copy)),
+        former_(std::move(former)),
         cluster_(std::move(cluster)),
+        spool_{.dataset = options.dataset,
+               .slot = options.slot,
+               .spool = options.hooks == nullptr ? options.spool : ""},
         dataset_(options.dataset),
         class_of_new_(options.sensor_class),
         patience_(options.patience),
         is_script_(options.slot.empty()),
         adopts_on_arrival_(is_script_ || options.adopts_on_arrival),
         follows_names_(options.catalog != CatalogUse::whole),
+        doubts_(options, *admin_),
         thread_(std::move(loop), setup_of(std::move(options)), admin_->cached(), cluster_.id) {}
 
   ~Impl() { stop_liaison(); }
@@ -140,12 +145,18 @@ class Gateway::Impl {
     thread_.call([this](Core& core, Now /*now*/) {
       core.doubts()->set_keeper([this] { on_catalog_needed({}); });
     });
-    if (is_script_) {
+    if (adopts_on_arrival_) {
       thread_.call([](Core& core, Now /*now*/) { core.watch_names(); });
       pass_on_catalog();
+      store_doubts();
     }
     if (const auto time = time_unless_right(*admin_, [this] { return thread_.wall_clock(); })) {
       thread_.call([&](Core& core, Now now) { core.start_keys_at({*time, now.steady}); });
+    }
+    if (const std::vector<SensorId> former = former_->recall(dataset_in(catalog()));
+        !former.empty()) {
+      TRY(hire_carriers(former));
+      TRY(thread_.call([&](Core& core, Now now) { return core.adopt(former, now); }));
     }
     liaison_ = std::thread([this] { keep_in_touch(); });
     return {};
@@ -190,12 +201,15 @@ class Gateway::Impl {
 
   Result<> adopt(std::span<const SensorId> sensors) {
     admin_->wish(dataset_, {.ids{sensors.begin(), sensors.end()}});
-    const CatalogPtr known = TRY(fetch_catalog_with(*admin_, [&](const CatalogPtr& held) {
-      const Dataset& dataset = dataset_in(held);
-      return std::ranges::all_of(sensors, [&](SensorId id) { return dataset.find(id) != nullptr; });
-    }));
+    const CatalogPtr known =
+        TRY(fetch_catalog_with(*admin_, patience_, [&](const CatalogPtr& held) {
+          const Dataset& dataset = dataset_in(held);
+          return std::ranges::all_of(sensors,
+                                     [&](SensorId id) { return dataset.find(id) != nullptr; });
+        }));
     if (follows_names_) follow_names_of(sensors, dataset_in(known));
     TRY(hire_carriers(sensors));
+    former_->add(dataset_in(known), sensors);
     return thread_.call([&](Core& core, Now now) {
       core.set_time(now);
       core.set_catalog(catalog());
@@ -229,6 +243,7 @@ class Gateway::Impl {
   Result<> finish() {
     Result<> finished = thread_.finish();
     stop_liaison();
+    former_->sync(dataset_in(catalog()));
     tell_of_doubts();
     send_report(true);
     return finished;
@@ -338,7 +353,9 @@ class Gateway::Impl {
   }
 
   void keep_in_touch() {
-    for (copy_.keep(); rest(); copy_.keep()) {
+    for (note(copy_.keep()); rest(); note(copy_.keep())) {
+      store_doubts();
+      former_->sync(dataset_in(catalog()));
       wish_for_needed();
       const Uptime asked_at = steady_now();
       Result<CatalogPtr> fetched = admin_->catalog(timing::refresh_wait);
@@ -354,22 +371,54 @@ class Gateway::Impl {
       send_report(false);
     }
     const auto fatal = thread_.call([](Core& core, Now /*now*/) { return core.fatal(); });
-    fatal && fatal->code != ErrorCode::denied ? copy_.set_aside() : copy_.keep();
+    note(fatal && fatal->code != ErrorCode::denied ? copy_.set_aside() : copy_.keep());
   }
 
-  // Of the gateway's clock, unless a source has taken them.
-  void tell_of_doubts() {
+  void note(const Result<>& copied) {
+    if (!std::exchange(copy_failed_, !copied) && !copied)
+      gateway::log_spool_failure(copied.error());
+  }
+
+  // Those that no source has taken. Records wait until `keep` gives true.
+  void take_doubts(const std::function<bool()>& keep) {
     const std::lock_guard lock(doubts_mutex_);
-    thread_.call([this](Core& core, Now /*now*/) {
-      if (core.doubts() != nullptr)
-        std::ranges::copy(core.doubts()->take(), std::back_inserter(doubts_));
-    });
-    if (doubts_.empty()) return;
-    gateway::tell_of_doubts(*admin_, dataset_, doubts_);
-    if (!doubts_.empty()) return;
+    doubts_.add(thread_.call([](Core& core, Now /*now*/) {
+      return core.doubts() != nullptr ? core.doubts()->take() : std::vector<gateway::ClockDoubt>();
+    }));
+    if (!keep()) return;
     thread_.call([](Core& core, Now /*now*/) {
       if (core.doubts() != nullptr) core.doubts()->on_kept();
     });
+  }
+
+  void store_doubts() {
+    take_doubts([this] { return doubts_.store(); });
+  }
+
+  void tell_of_doubts() {
+    store_doubts();
+    take_doubts([this] { return doubts_.tell(); });
+  }
+
+  // Another writer has them now, and must not lose them to this one at its next restart.
+  void give_up_former_sensors() {
+    const std::vector<SensorId> unnamed = former_->unnamed();
+    if (unnamed.empty()) return;
+    former_->forget(
+        thread_.call([&](Core& core, Now /*now*/) { return core.release_denied(unnamed); }));
+  }
+
+  // Another writer that shares the folder may be just starting, so each is named at its second
+  // sighting, or the last.
+  void name_other_spools(std::vector<std::string>& alarms, bool last) {
+    const std::lock_guard lock(spools_mutex_);
+    std::map<std::string, int> before = std::exchange(unused_spools_, {});
+    for (const std::string& why : gateway::describe_other_spools(spool_, cluster_.id)) {
+      const int sightings = unused_spools_[why] = std::min(before[why] + (last ? 2 : 1), 3);
+      if (sightings >= 2 && before[why] < 2)
+        log_event(Level::error, "records_unsent", {{"why", why}});
+      if (sightings >= 2) alarms.push_back(why);
+    }
   }
 
   // A report that is lost is made up for by the next, so only the last waits for a slow directory.
@@ -377,6 +426,8 @@ class Gateway::Impl {
     const CatalogPtr held = catalog();
     GatewayReport report = thread_.report(dataset_in(held));
     if (last) report.laggards.clear();
+    if (!report.alarms.empty()) give_up_former_sensors();
+    if (!spool_.spool.empty()) name_other_spools(report.alarms, last);
     const bool has_news = !report.clocks.empty() || !report.rejections.empty() ||
                           !report.laggards.empty() || !report.alarms.empty();
     const Duration wait = last && !admin_->stale() ? timing::status_patience : timing::refresh_wait;
@@ -385,7 +436,12 @@ class Gateway::Impl {
 
   std::unique_ptr<Admin> admin_;
   gateway::CatalogCopy copy_;
+  bool copy_failed_ = false;
+  std::unique_ptr<gateway::FormerSensors> former_;
   ClusterFile cluster_;
+  GatewayOptions spool_;  // Only where it is. Empty if the program names unused spools itself.
+  std::mutex spools_mutex_;
+  std::map<std::string, int> unused_spools_;  // With how often in a row each has been seen.
   std::string dataset_;
   std::string class_of_new_;
   Duration patience_;
@@ -397,7 +453,7 @@ class Gateway::Impl {
   std::set<SensorId> adopted_;
   bool has_waited_ = false;
   std::mutex doubts_mutex_;
-  std::vector<gateway::ClockDoubt> doubts_;  // That the catalogue may lack.
+  gateway::KeptDoubts doubts_;
   std::atomic<bool> reported_ = false;
   std::mutex mutex_;
   std::condition_variable nudged_;
@@ -429,16 +485,14 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
   } else if (options.catalog != CatalogUse::whole) {
     admin->hold_only(std::make_shared<directory::Wishes>(options.catalog));
   }
-  admin->wish(options.dataset, {});
+  auto former = std::make_unique<gateway::FormerSensors>(options, cluster.id);
+  admin->wish(options.dataset, {.ids = former->listed()});
   gateway::CatalogCopy copy(options, *admin);
-  const bool recalled = copy.recall(options.hooks != nullptr && options.hooks->directory_is_silent);
-  // The first answer comes several round trips after a dial, and only then is the distance known.
-  if (!recalled && !options.slot.empty()) {
-    for (int tries = 0; tries < dialling_tries && admin->cached()->version == 0; ++tries)
-      std::ignore = admin->catalog();
-  }
-  const CatalogPtr catalog = TRY(fetch_catalog_with(
-      *admin, [&](const CatalogPtr& held) { return held->find(options.dataset) != nullptr; }));
+  copy.recall(options.hooks != nullptr && options.hooks->directory_is_silent);
+  const CatalogPtr catalog =
+      TRY(fetch_catalog_with(*admin, options.patience, [&](const CatalogPtr& held) {
+        return held->find(options.dataset) != nullptr;
+      }));
   const Dataset* dataset = TRY(catalog->dataset(options.dataset));
   if (dataset->state >= Dataset::State::finishing) {
     return fail(ErrorCode::unsafe,
@@ -448,8 +502,8 @@ Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,
   }
   if (!options.sensor_class.empty()) TRY(dataset->lateness_of_class(options.sensor_class));
   const std::string metrics_address = options.metrics_address;
-  auto impl = std::make_unique<Impl>(std::move(admin), std::move(copy), std::move(loop),
-                                     std::move(cluster), std::move(options));
+  auto impl = std::make_unique<Impl>(std::move(admin), std::move(copy), std::move(former),
+                                     std::move(loop), std::move(cluster), std::move(options));
   TRY(impl->start(metrics_address));
   return std::unique_ptr<Gateway>(new Gateway(std::move(impl)));
 }

@@ -1,7 +1,6 @@
 #include "client/gateway_spool.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
+#include <unistd.h>
 
 #include <cctype>
 #include <charconv>
@@ -11,6 +10,7 @@
 #include "formats/characters.h"
 #include "gateway/spool/marker.h"
 #include "runtime/clock.h"
+#include "runtime/descriptor.h"
 #include "runtime/files/data_folder.h"
 #include "runtime/files/whole_file.h"
 #include "runtime/monitoring/log.h"
@@ -38,21 +38,13 @@ std::string stem_of(const std::string& spool, std::string_view cluster, std::str
                      file_name_of(slot));
 }
 
-// Not open if a gateway is using the folder.
-Result<Descriptor> lock_folder(const fs::path& folder) {
-  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock) return fail_errno("open", folder.string());
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno != EWOULDBLOCK) return fail_errno("lock", folder.string());
-  return Descriptor();
-}
-
 // By serial number.
-std::map<std::uint64_t, std::string> record_files_in(const fs::path& folder) {
-  std::map<std::uint64_t, std::string> files;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(folder, error)) {
-    const std::string name = entry.path().filename();
+using RecordFiles = std::map<std::uint64_t, std::string>;
+
+Result<RecordFiles> record_files_in(const fs::path& folder) {
+  RecordFiles files;
+  for (const fs::path& path : TRY(paths_in(folder))) {
+    const std::string name = path.filename();
     std::uint64_t serial = 0;
     const char* rest = std::from_chars(name.data(), name.data() + name.size(), serial).ptr;
     if (*rest == '-' && name.ends_with(".spool")) files[serial] = name;
@@ -60,10 +52,20 @@ std::map<std::uint64_t, std::string> record_files_in(const fs::path& folder) {
   return files;
 }
 
+// One that cannot be listed may have some.
+bool has_records(const fs::path& folder) {
+  const Result<RecordFiles> files = record_files_in(folder);
+  return !files || !files->empty();
+}
+
+Result<> copy_spool_file(const fs::path& from, const fs::path& to) {
+  return replace_whole_file(to, TRY(read_whole_file(from, SIZE_MAX)), Secrecy::owner_only);
+}
+
 Result<> move_file(const fs::path& from, const fs::path& to) {
   if (::rename(from.c_str(), to.c_str()) == 0) return sync_names_in(to.parent_path());
   if (errno != EXDEV) return fail_errno("move", from.string());
-  TRY(replace_whole_file(to, TRY(read_whole_file(from, SIZE_MAX)), Secrecy::owner_only));
+  TRY(copy_spool_file(from, to));
   if (::unlink(from.c_str()) != 0) return fail_errno("remove", from.string());
   return {};
 }
@@ -79,9 +81,8 @@ Result<> remove_markers_in(const fs::path& folder) {
 bool has_leftovers(const fs::path& folder) {
   std::error_code error;
   const auto has = [&](const char* name) { return fs::exists(folder / name, error); };
-  return fs::exists(folder, error) &&
-         (has(MarkerFiles::running) || has(MarkerFiles::stopped) || has(MarkerFiles::witness) ||
-          !record_files_in(folder).empty());
+  return fs::exists(folder, error) && (has(MarkerFiles::running) || has(MarkerFiles::stopped) ||
+                                       has(MarkerFiles::witness) || has_records(folder));
 }
 
 // What the markers of ended runs say.
@@ -124,6 +125,8 @@ Result<> put_marker(const Account& account, const fs::path& folder) {
 
 // The former markers go first, since they would take each file that has been moved for lost.
 Result<> move_spool(const fs::path& from, const fs::path& to) {
+  const RecordFiles present = TRY(record_files_in(to));
+  const RecordFiles moving = TRY(record_files_in(from));
   Account account;
   const bool marked = TRY(add_markers(account, from));
   if (marked) {
@@ -131,9 +134,8 @@ Result<> move_spool(const fs::path& from, const fs::path& to) {
     TRY(put_marker(account, to));
     TRY(remove_markers_in(from));
   }
-  const auto present = record_files_in(to);
   std::uint64_t serial = present.empty() ? 0 : present.rbegin()->first + 1;
-  for (const auto& [former, name] : record_files_in(from)) {
+  for (const auto& [former, name] : moving) {
     const fs::path path = to / renumbered(name, serial++);
     TRY(move_file(from / name, path));
     if (account.heard_after.contains(from / name))
@@ -144,17 +146,19 @@ Result<> move_spool(const fs::path& from, const fs::path& to) {
 }
 
 // Its marker is left with no list of files, since it would take each that has been moved for lost.
-Result<EndedSpool> read_ended_spool(const fs::path& folder, Descriptor lock) {
+Result<EndedSpool> read_ended_spool(const fs::path& folder, FolderLock lock) {
   Account account;
   TRY(add_markers(account, folder));
   if (account.lost_from == end_of_time) {
     TRY(remove_markers_in(folder));
   } else {
     TRY(put_marker({account.lost_from}, folder));
-    ::unlink((folder / MarkerFiles::stopped).c_str());
+    const fs::path stopped = folder / MarkerFiles::stopped;
+    if (::unlink(stopped.c_str()) != 0 && errno != ENOENT)
+      return fail_errno("remove", stopped.string());
   }
   EndedSpool ended{folder, std::move(lock), {}, std::move(account.killed), account.lost_from};
-  for (const auto& [serial, name] : record_files_in(folder)) ended.files.push_back(name);
+  for (const auto& [serial, name] : TRY(record_files_in(folder))) ended.files.push_back(name);
   return ended;
 }
 
@@ -191,10 +195,11 @@ class SpoolDisk final : public SpoolFolder {
     for (int number = 0; !own.empty() && number < folders_max; ++number) {
       const fs::path other = fmt::format("{}-{}", stem_, number);
       if (other == own || !has_leftovers(other)) continue;
-      Result<Descriptor> lock = lock_folder(other);
+      Result<FolderLock> lock = FolderLock::take(other);
       if (!lock) continue;
       if (!*lock) {
-        others.any_has_records = others.any_has_records || !record_files_in(other).empty();
+        for (const auto& [serial, name] : record_files_in(other).value_or(RecordFiles()))
+          others.in_use.push_back(other / name);
       } else if (Result<EndedSpool> ended = read_ended_spool(other, std::move(*lock))) {
         others.ended.push_back(std::move(*ended));
       } else {
@@ -210,6 +215,19 @@ class SpoolDisk final : public SpoolFolder {
     return name;
   }
 
+  Result<std::string> borrow(const fs::path& file, std::uint64_t serial) override {
+    std::string name = renumbered(file.filename(), serial);
+    if (::link(file.c_str(), (folder() / name).c_str()) != 0)
+      TRY(copy_spool_file(file, folder() / name));
+    return name;
+  }
+
+  void let_go() override {
+    const std::lock_guard guard(mutex_);
+    has_let_go_ = true;
+    lock_ = FolderLock();
+  }
+
  private:
   fs::path folder() {
     const std::lock_guard guard(mutex_);
@@ -218,15 +236,18 @@ class SpoolDisk final : public SpoolFolder {
 
   Result<Disk*> disk() {
     const std::lock_guard guard(mutex_);
+    if (has_let_go_) return fail(ErrorCode::usage, "the gateway has finished");
     for (int number = 0; !disk_ && number < folders_max; ++number) {
       const std::string folder = fmt::format("{}-{}", stem_, number);
       std::unique_ptr<Disk> opened = TRY(open_disk(folder));
       // What an earlier run left is found only at the start, and must not be written over later.
       if (tried_ && !TRY(opened->list("")).empty()) continue;
-      lock_ = TRY(lock_folder(folder));
-      if (!lock_) continue;
+      FolderLock lock = TRY(FolderLock::take(folder));
+      if (!lock) continue;
+      TRY(sync_names_in(fs::path(folder).parent_path()));
       disk_ = std::move(opened);
       folder_ = folder;
+      lock_ = std::move(lock);
     }
     if (!disk_) return fail(ErrorCode::unsafe, "{} gateways are using {}", folders_max, stem_);
     return disk_.get();
@@ -236,8 +257,9 @@ class SpoolDisk final : public SpoolFolder {
   std::mutex mutex_;
   fs::path folder_;
   std::unique_ptr<Disk> disk_;
-  Descriptor lock_;
+  FolderLock lock_;
   bool tried_ = false;
+  bool has_let_go_ = false;
 };
 
 }  // namespace
@@ -246,14 +268,19 @@ std::string spool_stem(const GatewayOptions& options, std::string_view cluster) 
   return stem_of(options.spool, cluster, options.dataset, options.slot);
 }
 
-void EndedSpool::remove_markers() const { std::ignore = remove_markers_in(folder); }
+void EndedSpool::remove_markers() const {
+  if (const Result<> removed = remove_markers_in(folder); !removed)
+    log_spool_failure(removed.error());
+}
 
 void log_spool_failure(const Error& error) {
   log_event(Level::error, "spool_failed", {{"why", error.message}});
 }
 
 std::unique_ptr<SpoolFolder> open_spool(const GatewayOptions& options, std::string_view cluster) {
-  std::ignore = take_over_spool(options, options, cluster);  // What stays is tried again later.
+  // What stays is tried again later.
+  if (const Result<> taken = take_over_spool(options, options, cluster); !taken)
+    log_spool_failure(taken.error());
   return std::make_unique<SpoolDisk>(spool_stem(options, cluster));
 }
 
@@ -263,14 +290,14 @@ Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& opt
     return fmt::format("{}-{}", stem_of(run.spool, cluster, options.dataset, run.slot), number);
   };
   std::string own;
-  Descriptor own_lock;
+  FolderLock own_lock;
   for (int number = 0; !own_lock && number < folders_max; ++number) {
     TRY(make_folders(own = folder_of(options, number)));
-    own_lock = TRY(lock_folder(own));
+    own_lock = TRY(FolderLock::take(own));
   }
   for (int number = 0; own_lock && number < folders_max; ++number) {
     const std::string folder = folder_of(former, number);
-    const Result<Descriptor> lock = lock_folder(folder);
+    const Result<FolderLock> lock = FolderLock::take(folder);
     if (!lock || !*lock) continue;
     TRY(move_spool(folder, own));
     // Another run of this slot may be about to lock it.
@@ -280,14 +307,51 @@ Result<> take_over_spool(const GatewayOptions& former, const GatewayOptions& opt
   return {};
 }
 
-std::vector<fs::path> unused_spools(const fs::path& spool) {
-  std::vector<fs::path> folders;
+Result<std::vector<fs::path>> paths_in(const fs::path& folder) {
+  std::vector<fs::path> paths;
   std::error_code error;
-  for (const auto& entry : fs::directory_iterator(spool, error)) {
-    if (record_files_in(entry).empty()) continue;
-    if (const Result<Descriptor> lock = lock_folder(entry); lock && *lock) folders.push_back(entry);
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    paths.push_back(*entry);
   }
+  if (!error) return paths;
+  errno = error.value();
+  return fail_errno("list", folder.string());
+}
+
+namespace {
+
+bool is_unused_spool(const fs::path& folder) {
+  if (record_files_in(folder).value_or(RecordFiles()).empty()) return false;
+  const Result<FolderLock> lock = FolderLock::take(folder);
+  return lock && *lock;
+}
+
+}  // namespace
+
+std::vector<fs::path> unused_spools(const fs::path& spool) {
+  std::vector<fs::path> folders = paths_in(spool).value_or(std::vector<fs::path>());
+  std::erase_if(folders, std::not_fn(is_unused_spool));
   return folders;
+}
+
+std::string describe_unused_spool(const fs::path& folder) {
+  return fmt::format(
+      "{} holds records that no gateway is sending: run one with the cluster, dataset, slot "
+      "and spool that they were heard under; or `import` any *.spool files, and remove it",
+      folder.string());
+}
+
+std::vector<std::string> describe_other_spools(const GatewayOptions& options,
+                                               std::string_view cluster) {
+  const std::string own = fs::path(spool_stem(options, cluster)).filename();
+  std::vector<std::string> sentences;
+  for (const fs::path& folder : paths_in(options.spool).value_or(std::vector<fs::path>())) {
+    const std::string name = folder.filename();
+    if (name.substr(0, name.rfind('-')) != own && is_unused_spool(folder))
+      sentences.push_back(describe_unused_spool(folder));
+  }
+  return sentences;
 }
 
 }  // namespace freezeframe::gateway

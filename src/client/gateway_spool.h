@@ -4,9 +4,9 @@
 #include <filesystem>
 
 #include "base/host.h"
+#include "client/folder_lock.h"
 #include "freezeframe/gateway.h"
 #include "gateway/spool/marker.h"
-#include "runtime/descriptor.h"
 
 namespace freezeframe::gateway {
 
@@ -16,7 +16,7 @@ std::string spool_stem(const GatewayOptions& options, std::string_view cluster);
 // The folder of a run that has ended, which no other gateway can take while this exists.
 struct EndedSpool {
   std::filesystem::path folder;
-  Descriptor lock;
+  FolderLock lock;
   std::vector<std::string> files;  // Of records, oldest first.
   std::optional<Marker> killed;
   Instant lost_from = end_of_time;
@@ -29,14 +29,20 @@ struct EndedSpool {
 class SpoolFolder : public Disk {
  public:
   struct Others {
-    std::vector<EndedSpool> ended;  // That have left anything.
-    bool any_has_records = false;   // Of those that are in use.
+    std::vector<EndedSpool> ended;              // That have left anything.
+    std::vector<std::filesystem::path> in_use;  // The files of records of the rest, oldest first.
   };
 
   virtual Others look_at_others() = 0;
 
   // Moves a file of records here, and gives its new name.
   virtual Result<std::string> bring(const std::filesystem::path& file, std::uint64_t serial) = 0;
+
+  // The same for one that another run is using, which keeps it too.
+  virtual Result<std::string> borrow(const std::filesystem::path& file, std::uint64_t serial) = 0;
+
+  // Leaves the folder to the slot's other runs. Every use fails from then on.
+  virtual void let_go() = 0;
 };
 
 // A folder within `options.spool` that is of this cluster, dataset and slot, and that no other
@@ -53,5 +59,12 @@ void log_spool_failure(const Error& error);
 
 // The folders within `spool` that hold records, and that no gateway is using.
 std::vector<std::filesystem::path> unused_spools(const std::filesystem::path& spool);
+std::string describe_unused_spool(const std::filesystem::path& folder);
+
+// A sentence for each of those, but for the folders that a writer with these options takes on.
+std::vector<std::string> describe_other_spools(const GatewayOptions& options,
+                                               std::string_view cluster);
+
+Result<std::vector<std::filesystem::path>> paths_in(const std::filesystem::path& folder);
 
 }  // namespace freezeframe::gateway

@@ -61,7 +61,8 @@ std::unique_ptr<SpoolHeir> CoreThread::make_heir(const GatewayOptions& options) 
     loop_->call([&] { task(core_); });
   };
   return std::make_unique<SpoolHeir>(*spool_disk_, on_own_thread, options.standby,
-                                     hooks_ != nullptr ? hooks_->newly_lost_from : nullptr);
+                                     hooks_ != nullptr ? hooks_->newly_lost_from : nullptr,
+                                     [this] { return let_go_if_stopped(); });
 }
 
 Setup CoreThread::observed(Setup setup) {
@@ -160,11 +161,12 @@ void CoreThread::add_metrics(Metrics& metrics) const {
 // ---- On the gateway's thread ----
 
 void CoreThread::on_message(Peer from, Message&& message, Now now) {
-  core_.on_message(from, std::move(message), now);
+  if (!has_let_go_) core_.on_message(from, std::move(message), now);
 }
 
 // The clock is read afresh, since arrivals are timed by it.
 Uptime CoreThread::on_turn(Now /*at_start*/) {
+  if (has_let_go_) return serve_waiters(loop_->now());
   if (hooks_ != nullptr && hooks_->check_right) {
     if (Result<> right = hooks_->check_right(); !right) core_.stop(std::move(right.error()));
   }
@@ -174,7 +176,7 @@ Uptime CoreThread::on_turn(Now /*at_start*/) {
   inbox_.begin_turn(now.steady);
   Uptime next = core_.on_turn(now);
   if (!inbox_.let_gather(core_.lets_gather(inbox_))) next = now.steady;
-  if (core_.fatal() && !std::exchange(stopped_, true)) inbox_.close(*core_.fatal());
+  if (core_.fatal() && !stopped_.exchange(true)) inbox_.close(*core_.fatal());
   if (hooks_ != nullptr && hooks_->on_spool_safe && core_.has_spool()) {
     hooks_->on_spool_safe(core_.spool()->safe_through(), core_.spool()->clock_confirmed());
   }
@@ -220,7 +222,7 @@ Uptime CoreThread::serve_waiters(Now now) {
     }
     std::optional<Result<>> result = (*waiter.goal)(core_);
     waiter.deadline = std::min(waiter.deadline, waiter.deadline_max);
-    if (!result && now.steady >= waiter.deadline) result = fail(stalled(status));
+    if (!result && (has_let_go_ || now.steady >= waiter.deadline)) result = fail(stalled(status));
     if (result) waiter.done.set_value(std::move(*result));
     next = std::min(next, result ? never : waiter.deadline);
     return result.has_value();
@@ -229,6 +231,11 @@ Uptime CoreThread::serve_waiters(Now now) {
 }
 
 Error CoreThread::stalled(const GatewayStatus& status) const {
+  if (has_let_go_ && !status.stopped) {
+    return {ErrorCode::unavailable,
+            fmt::format("the gateway has finished, and has left {} records in its spool",
+                        status.pending)};
+  }
   if (status.trouble) return *status.trouble;
   return carriers_.explain(
       {ErrorCode::unavailable,
@@ -279,8 +286,9 @@ Result<> CoreThread::flush(Uptime deadline_max) {
 Result<> CoreThread::sync() {
   const auto is_safe = [this](Core& core, Uptime at) {
     const Uptime oldest = core.oldest_pending();
-    return oldest > at || (core.has_spool() && core.spool()->safe_through() >= at &&
-                           oldest <= loop_->now().steady - timing::verdicts_awaited);
+    return oldest > at || has_let_go_ ||
+           (core.has_spool() && core.spool()->safe_through() >= at &&
+            oldest <= loop_->now().steady - timing::verdicts_awaited);
   };
   return wait_for_appended(is_safe, never);
 }
@@ -317,12 +325,36 @@ Result<> CoreThread::spool_the_rest() {
     tell_of_losses();
   });
   return wait_for([&](Core& core) -> std::optional<Result<>> {
-    if (inbox_.taken_count() < inbox_.put_count() || !core.spooled_all()) return std::nullopt;
+    if (!has_let_go_ && !is_all_spooled()) return std::nullopt;
+    let_go();
+    if (has_let_go_) return Result<>{};
     const GatewayStatus status = core.status();
-    if (!status.spool_trouble || status.pending == 0) return Result<>{};
     return fail(status.spool_trouble->code, "up to {} records are lost, since the spool failed: {}",
                 status.pending, status.spool_trouble->message);
   });
+}
+
+bool CoreThread::is_all_spooled() const {
+  return inbox_.taken_count() == inbox_.put_count() && core_.spooled_all();
+}
+
+// The slot's next run waits for the spool, and this program may keep its gateway for long. One that
+// has sources goes on spooling what they hear.
+bool CoreThread::let_go_if_stopped() {
+  if (!stopped_) return false;
+  loop_->call([&] {
+    tell_of_losses();
+    if (sources_.empty() && is_all_spooled()) let_go();
+  });
+  return true;
+}
+
+// Unless some records are only in memory, since the disk may yet take them.
+void CoreThread::let_go() {
+  const GatewayStatus status = core_.status();
+  if (has_let_go_ || (status.spool_trouble && status.pending > 0)) return;
+  has_let_go_ = true;
+  spool_disk_->let_go();
 }
 
 // The other half is for whatever shares the disk, such as the other of a pair.

@@ -64,6 +64,9 @@ class CoreThread final : private Machine {
   Result<> wait_for_appended(const std::function<bool(Core&, Uptime)>& is_done,
                              Uptime deadline_max);
   Result<> spool_the_rest();
+  bool is_all_spooled() const;
+  bool let_go_if_stopped();
+  void let_go();
   void follow_disk();
   void tell_of_losses();
   bool is_unaccounted(const GatewayStatus::Span& lost) const;
@@ -93,7 +96,8 @@ class CoreThread final : private Machine {
   std::vector<Source*> sources_;
   std::set<int> watched_;
   bool started_ = false;
-  bool stopped_ = false;
+  std::atomic<bool> stopped_ = false;
+  bool has_let_go_ = false;  // Of its spool. The core then takes no more turns.
   std::size_t unsent_files_told_ = 0;
   std::atomic<Instant> covered_through_ = beginning_of_time;  // The end of a lost span with no gap.
   std::list<Waiter> waiters_;

@@ -14,11 +14,14 @@ class SpoolHeir {
   // Runs a task on the gateway's thread, and waits for it.
   using Call = std::function<void(const std::function<void(Core&)>&)>;
 
-  // A pair `shares_slot`. `lost_from` may be empty, and is as `Hooks::newly_lost_from`.
-  SpoolHeir(SpoolFolder& folder, Call call, bool shares_slot, std::function<Instant()> lost_from)
+  // A pair `shares_slot`. `lost_from` may be empty, and is as `Hooks::newly_lost_from`. `retires`
+  // is called before each look, and is true once the gateway could send nothing that it took on.
+  SpoolHeir(SpoolFolder& folder, Call call, bool shares_slot, std::function<Instant()> lost_from,
+            std::function<bool()> retires)
       : folder_(folder),
         call_(std::move(call)),
         lost_from_(std::move(lost_from)),
+        retires_(std::move(retires)),
         waits_until_(shares_slot ? long_ago : never) {}
 
   // Call the first before the gateway's thread starts, and the second after.
@@ -28,11 +31,15 @@ class SpoolHeir {
  private:
   void look();
   void inherit(EndedSpool ended);
-  void review_wait(Core& core, bool another_has_records);
+  void borrow(const std::vector<std::filesystem::path>& files);
+  void look_at(const Result<std::string>& name, const std::optional<Marker>& killed);
+  void offer(Instant lost_from);
+  void review_wait(Core& core, bool another_has_records, Uptime now);
 
   SpoolFolder& folder_;
   Call call_;
   std::function<Instant()> lost_from_;
+  std::function<bool()> retires_;
   Uptime waits_until_;
   bool waits_ = false;
   std::vector<EndedSpool> emptied_;  // Their lost spans are not yet in this run's marker.

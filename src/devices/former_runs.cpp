@@ -150,12 +150,7 @@ std::vector<std::string> FormerRuns::describe_unsent() const {
   for (const std::string& spool : spools) {
     std::vector<fs::path> folders = gateway::unused_spools(spool);
     std::ranges::copy(WaitingFiles::unused_folders(spool), std::back_inserter(folders));
-    for (const fs::path& folder : folders) {
-      sentences.push_back(fmt::format(
-          "{} holds records that no gateway is sending: run one with the cluster, dataset, slot "
-          "and spool that they were heard under; or `import` any *.spool files, and remove it",
-          folder.string()));
-    }
+    std::ranges::transform(folders, std::back_inserter(sentences), gateway::describe_unused_spool);
   }
   return sentences;
 }

@@ -2,8 +2,42 @@
 
 #include "base/fail.h"
 #include "client/catalog_copy.h"
+#include "client/gateway_spool.h"
+#include "runtime/files/whole_file.h"
+#include "runtime/monitoring/log.h"
 
 namespace freezeframe::web {
+namespace {
+
+std::filesystem::path slot_file_in(const std::filesystem::path& spool) {
+  return spool / "serve-slot";
+}
+
+}  // namespace
+
+Result<> Writers::use_kept_slot(std::string otherwise) {
+  const std::filesystem::path file = slot_file_in(options_.spool);
+  const Result<std::string> kept = read_whole_file(file);
+  if (!kept && kept.error().code != ErrorCode::not_found) return fail(kept.error());
+  if (kept && kept->empty())
+    return fail(ErrorCode::damaged, "{} is empty: give --slot, or remove it", file.native());
+  options_.slot = kept.value_or(std::move(otherwise));
+  must_keep_slot_ = !kept;
+  std::ignore = keep_slot();  // Each write tries again, and is told why.
+  return {};
+}
+
+Result<> Writers::keep_slot() {
+  const std::lock_guard lock(slot_mutex_);
+  if (!must_keep_slot_) return {};
+  Result<> kept = make_folders(options_.spool);
+  if (kept) kept = replace_whole_file(slot_file_in(options_.spool), options_.slot);
+  must_keep_slot_ = !kept;
+  if (kept) return {};
+  return fail(ErrorCode::unavailable,
+              "the server takes no writes until its spool can keep its slot: {}",
+              kept.error().message);
+}
 
 GatewayOptions Writers::options_for(const std::string& dataset) const {
   GatewayOptions options = options_;
@@ -34,6 +68,7 @@ void Writers::forget(const std::string& dataset, const Opening& opening) {
 // A gateway stops if its dataset is dropped, and another may since have that name. One that has
 // lost its slot stays stopped, or two servers would take the slot from each other for ever.
 Result<std::shared_ptr<PointWriter>> Writers::of(const std::string& dataset) {
+  TRY(keep_slot());
   for (bool is_second_try = false;; is_second_try = true) {
     const Opening opening = find_or_open(dataset);
     if (!opening) return fail(ErrorCode::unavailable, "the server is stopping");
@@ -63,7 +98,13 @@ bool Writers::resume(Admin& admin) {
   for (const auto& [name, dataset] : (*catalog)->datasets) {
     if (!dataset.archive && !resume_one(name)) are_all_open = false;
   }
-  return are_all_open;
+  if (!are_all_open) return false;
+  // A gateway names the spools that none is sending, in the log and in `status`.
+  const std::vector<std::filesystem::path> unused = gateway::unused_spools(options_.spool);
+  if (unused.empty() || of(options_.dataset)) return true;
+  for (const std::filesystem::path& folder : unused)
+    log_event(Level::error, "records_unsent", {{"why", gateway::describe_unused_spool(folder)}});
+  return true;
 }
 
 Result<> Writers::finish() {

@@ -15,6 +15,10 @@ class Writers {
   Writers(std::string cluster_file, GatewayOptions options)
       : cluster_file_(std::move(cluster_file)), options_(std::move(options)) {}
 
+  // With a spool but no slot: takes the one that the folder has kept, or else has it keep this one.
+  // Until it does, every write fails, since the next run would not find its records.
+  Result<> use_kept_slot(std::string otherwise);
+
   bool has_spool() const { return !options_.spool.empty(); }
   GatewayOptions options_for(const std::string& dataset) const;
 
@@ -39,11 +43,14 @@ class Writers {
   using Opened = Result<std::shared_ptr<PointWriter>>;
   using Opening = std::shared_ptr<const std::shared_future<Opened>>;
 
+  Result<> keep_slot();
   Opening find_or_open(const std::string& dataset);
   void forget(const std::string& dataset, const Opening& opening);
 
   const std::string cluster_file_;
-  const GatewayOptions options_;
+  GatewayOptions options_;
+  std::mutex slot_mutex_;
+  bool must_keep_slot_ = false;
   std::mutex mutex_;
   std::map<std::string, Opening> by_dataset_;
   bool is_finished_ = false;

@@ -9,6 +9,7 @@
 #include <future>
 #include <thread>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/fail.h"
 #include "base/host.h"
@@ -118,11 +119,14 @@ class LineWriter {
   void take_line(std::size_t number, std::optional<std::string_view> text);
   void take_point(std::string_view text, Duration precision);
   void take(InputLine line);
+  void hold(InputLine line);
   bool has_one_due() const { return !early_.empty() && early_.begin()->first <= steady_now(); }
   void refuse_line(const std::string& why) { printer_.refuse(printer_.expect(line_number_), why); }
   Result<> advance();
   Result<> append_all();
   bool has_registered() const;
+  bool has_slot() const { return !shared_.options().slot.empty(); }
+  Result<> check_not_stopped() const;
   Result<> end_registration();
   Result<> take_on_sensors();
   std::vector<InputLine> take_ready_lines();
@@ -148,6 +152,9 @@ class LineWriter {
   std::multimap<Uptime, InputLine> early_;  // By when each is due.
   std::size_t line_number_ = 0;
   std::vector<InputLine> lines_;  // Not yet appended.
+  // Those that wait for a registration, which may last as long as an outage, and their sensors.
+  std::vector<InputLine> held_;
+  std::unordered_set<std::string> held_names_;
   std::unordered_map<std::string, SensorId> taken_on_;
   Bytes values_;
   Uptime next_watch_ = long_ago;
@@ -226,7 +233,8 @@ Result<bool> LineWriter::wait_for_input() {
   pollfd waiting{given_.input, POLLIN, 0};
   while (!has_registered() && !has_one_due() && !is_stopping(given_)) {
     TRY(watch_answers());
-    const bool looks_again = printer_.unprinted() > 0 || flushing_.valid() || given_.should_stop;
+    const bool looks_again =
+        printer_.unprinted() > 0 || flushing_.valid() || given_.should_stop || has_slot();
     const int idle_ms = looks_again || cutter_.awaits_a_quote() ? overdue_ms_ : -1;
     const bool is_busy = registering_.valid() || !early_.empty();
     if (poll(&waiting, 1, is_busy ? busy_ms : idle_ms) > 0) return true;
@@ -243,6 +251,7 @@ Result<> LineWriter::watch_answers() {
   const Uptime now = steady_now();
   if (flushing_.valid() || now < next_watch_) return {};
   next_watch_ = now + std::chrono::milliseconds(overdue_ms_);
+  if (has_slot()) TRY(check_not_stopped());  // Another run may have taken it.
   const std::uint64_t printed = printer_.expected() - printer_.unprinted();
   std::erase_if(unsettled_, [&](std::uint64_t ticket) { return ticket < printed; });
   if (printed < std::exchange(expected_at_watch_, printer_.expected())) {
@@ -305,7 +314,15 @@ void LineWriter::take_point(std::string_view text, Duration precision) {
 
 void LineWriter::take(InputLine line) {
   if (!is_live_ && line.record.time) is_live_ = *line.record.time > wall_now() - present_within;
+  if (!held_names_.empty() && held_names_.contains(line.record.sensor))
+    return hold(std::move(line));
   lines_.push_back(std::move(line));
+}
+
+void LineWriter::hold(InputLine line) {
+  if (!line.held_since) line.held_since = steady_now();
+  held_names_.insert(line.record.sensor);
+  held_.push_back(std::move(line));
 }
 
 Result<> LineWriter::advance() {
@@ -327,6 +344,11 @@ Result<> LineWriter::append_all() {
   return {};
 }
 
+Result<> LineWriter::check_not_stopped() const {
+  const GatewayStatus status = gateway_.status();
+  return status.stopped && status.trouble ? fail(*status.trouble) : Result<>();
+}
+
 bool LineWriter::has_registered() const {
   return registering_.valid() && registering_.wait_for(0s) == std::future_status::ready;
 }
@@ -334,6 +356,9 @@ bool LineWriter::has_registered() const {
 Result<> LineWriter::end_registration() {
   Registration done = TRY(registering_.get());
   taken_on_.merge(done.taken_on);
+  std::ranges::move(lines_, std::back_inserter(held_));
+  lines_ = std::exchange(held_, {});
+  held_names_.clear();
   std::erase_if(lines_, [&](const InputLine& line) {
     const auto why = done.refused.find(line.ticket);
     if (why != done.refused.end()) printer_.refuse(line.ticket, why->second);
@@ -365,8 +390,7 @@ Result<> LineWriter::take_on_sensors() {
   }
   if (!known.empty()) TRY(gateway_.adopt(known));
   if (of_new_sensors.empty()) return {};
-  if (const GatewayStatus status = gateway_.status(); status.stopped && status.trouble)
-    return fail(*status.trouble);
+  TRY(check_not_stopped());
   registering_ = in_background([this, lines = std::move(of_new_sensors)] {
     return persist(
         [&] { return register_sensors(gateway_, dataset_, given_.sensor_class, lines); });
@@ -377,12 +401,14 @@ Result<> LineWriter::take_on_sensors() {
 // A line waits for no other sensor's registration, in which it could become late.
 std::vector<InputLine> LineWriter::take_ready_lines() {
   if (!registering_.valid()) return std::exchange(lines_, {});
-  const auto end = std::stable_partition(lines_.begin(), lines_.end(), [&](const InputLine& line) {
-    return taken_on_.contains(line.record.sensor);
-  });
-  std::vector<InputLine> ready(std::make_move_iterator(lines_.begin()),
-                               std::make_move_iterator(end));
-  lines_.erase(lines_.begin(), end);
+  std::vector<InputLine> ready;
+  for (InputLine& line : std::exchange(lines_, {})) {
+    if (taken_on_.contains(line.record.sensor)) {
+      ready.push_back(std::move(line));
+    } else {
+      hold(std::move(line));
+    }
+  }
   return ready;
 }
 
@@ -408,7 +434,10 @@ Result<Offer> LineWriter::offer_of(const InputLine& line, const Dataset& dataset
                record.flags | (record.time ? 0 : flag::untimed),
                ByteSpan(values_).subspan(start),
                record.causes,
-               line.ticket};
+               line.ticket,
+               line.held_since && !record.time && shared_.has_spool()
+                   ? steady_now() - *line.held_since
+                   : 0ns};
 }
 
 Result<> LineWriter::append(const std::vector<InputLine>& lines) {

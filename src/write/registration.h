@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "base/host.h"
 #include "freezeframe/gateway.h"
 #include "write/json_record.h"
 #include "write/line_protocol.h"
@@ -21,6 +22,7 @@ struct InputLine {
   std::uint64_t ticket = 0;
   JsonRecord record;
   std::optional<FieldValue> field;
+  std::optional<Uptime> held_since;  // For its sensor to be registered.
 
   // The sensor that it would register.
   Result<SensorSpec> spec() const;

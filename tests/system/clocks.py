@@ -29,7 +29,7 @@ class Clock:
             "FAKETIME_DISABLE_SHM": "1", "FAKETIME_CACHE_DURATION": "1",
             "ASAN_OPTIONS": "verify_asan_link_order=0"}
 
-    def set(self, error_s: int) -> None:
+    def set(self, error_s: float) -> None:
         draft = self._file.with_suffix(".new")
         draft.write_text(f"{error_s:+}\n")
         draft.replace(self._file)

@@ -170,7 +170,7 @@ def test_a_server_at_another_address_sends_what_its_folder_has(trio: Cluster,
 
 def test_nothing_is_accepted_that_the_spool_has_no_room_for(trio: Cluster, tmp_path: Path) -> None:
     (tmp_path / "file").touch()
-    site = Site(trio, "--allow-writes", "--spool", str(tmp_path / "file"))
+    site = Site(trio, "--allow-writes", "--spool", str(tmp_path / "file"), "--slot", "site")
     assert post_records(site, record("a", 1)) == (200, ["saved"])
     with stalled(trio):
         assert post_records(site, record("a", 2))[0] == 503
