@@ -45,6 +45,7 @@ struct AskChunk {
   std::optional<RecordSearch> search;  // Only with `any_records`.
   std::optional<CopyNumber> copy;      // Set if it asks one that has answered a search.
   std::string tier;                    // E7. It can do without a file that has left for this tier.
+  FeatureLevel level{};                // A backup's. No release before 0.11 gives one.
 };
 
 // What a replica asks its peers while it is in doubt, and what they answer.

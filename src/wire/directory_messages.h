@@ -190,6 +190,7 @@ struct RestoreEntry {
   bool is_history = false;                 // It keeps the time and the author that it had.
   // Set if only this dataset is restored, beside others. Then `begins_at` may be any version.
   std::string beside;
+  FeatureLevel level{};  // Of the command. No release before 0.11 gives one.
 };
 
 struct AddTrigger {
