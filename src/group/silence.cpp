@@ -11,6 +11,13 @@ namespace {
 // least three times in its grace, and so still has its turn when they are reached again.
 Duration touch_lasts(Duration grace) { return grace / 5; }
 
+// Each term has the writer go through a config that lists all its sensors. Closing its stream for
+// that pause would have it claim them all again, which is more work still.
+Duration allowance_for(const Stream& stream) {
+  constexpr std::ptrdiff_t unnoticed_claims = 50'000;
+  return std::max<std::ptrdiff_t>(std::ssize(stream.claims) - unnoticed_claims, 0) * 1us;
+}
+
 }  // namespace
 
 void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_for, Instant clock) {
@@ -61,6 +68,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
       if (in_touch < elapsed) RARE_PATH("silence: the group may be cut off");
       entry.spell = {entry.spell.length + elapsed, entry.spell.in_touch + in_touch};
     }
+    entry.for_claims = allowance_for(stream);
     if (entry.deaf_for && working) {
       // To a replica that is cut off from its peers, and cannot send, every writer is deaf.
       if (alone_for <= touch_lasts(stream.grace)) *entry.deaf_for += in_touch;
@@ -168,8 +176,10 @@ Duration Silence::of(StreamId stream) const {
   if (found == streams_.end()) return {};
   const Entry& entry = found->second;
   const Duration in_the_way = std::max(entry.seal_age, entry.question_age);
-  const Duration silence = std::max(
-      {entry.spell.in_touch - entry.rest, std::min(entry.deaf_for.value_or(0ns), in_the_way), 0ns});
+  const Duration silence =
+      std::max({entry.spell.in_touch - entry.rest,
+                std::min(entry.deaf_for.value_or(0ns), in_the_way), entry.for_claims}) -
+      entry.for_claims;
   const Duration extension = extensions_.of(stream);
   const Stream* open = extension > 0ns ? state_.current->find(stream) : nullptr;
   if (open == nullptr) return silence;
@@ -186,7 +196,8 @@ Duration Silence::rest_left(StreamId stream) const {
 Duration Silence::unheard_for(StreamId stream) const {
   const auto found = streams_.find(stream);
   if (found == streams_.end()) return {};
-  return std::max(of(stream), found->second.spell.length - found->second.rest);
+  return std::max(of(stream),
+                  found->second.spell.length - found->second.rest - found->second.for_claims);
 }
 
 }  // namespace freezeframe::protocol

@@ -19,7 +19,8 @@ struct StreamSilence {
   std::uint64_t batches = 0;
   std::uint64_t shown = 0;  // In a peer's row.
   Spell spell;
-  Duration rest{};  // So much of the spell was announced, and is no silence.
+  Duration rest{};        // So much of the spell was announced, and is no silence.
+  Duration for_claims{};  // Nor is this much, for a writer of very many sensors.
   Duration undelivered_for{};
   bool stuck_by_own_fault = false;
   std::optional<Duration> heard_at;  // In running time.

@@ -34,9 +34,11 @@ std::size_t resident_bytes() {
 }
 
 // NOLINTBEGIN(concurrency-mt-unsafe): glibc locks each heap that these read or change.
-bool give_back_if_idle(IdleMemory& idle) {
+bool give_back_if_idle(IdleMemory& idle, std::size_t& last_resident) {
   const std::size_t resident = resident_bytes();
-  if (resident < idle_bytes_min) return false;
+  // A look locks each heap while it walks every free piece, and one that grows fast is not idle.
+  const bool grows = resident > std::exchange(last_resident, resident) + idle_bytes_min;
+  if (resident < idle_bytes_min || grows) return false;
   const LivePriority priority;  // A live thread may wait for a heap that this one has locked.
   const struct mallinfo2 heaps = mallinfo2();
   if (!idle.is_worth_giving_back(resident, heaps.uordblks + heaps.hblkhd)) return false;
@@ -51,8 +53,9 @@ void* tend_heaps(void* /*unused*/) {
   pthread_setname_np(pthread_self(), "heaps");
   // Replicas that stalled together should not all pause together.
   std::this_thread::sleep_for(timing::review_heaps_every * (getpid() % 16) / 16);
+  std::size_t last_resident = 0;
   for (IdleMemory idle;;) {
-    const bool given_back = give_back_if_idle(idle);
+    const bool given_back = give_back_if_idle(idle, last_resident);
     std::this_thread::sleep_for(timing::review_heaps_every);
     if (given_back) mallopt(M_TOP_PAD, top_pad);
   }

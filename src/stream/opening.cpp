@@ -3,14 +3,12 @@
 #include <algorithm>
 
 #include "base/fail.h"
+#include "base/sensor_search.h"
 
 namespace freezeframe {
 namespace {
 
-bool claims(const Stream& stream, SensorId sensor) {
-  return !stream.claims.empty() && sensor >= stream.claims.front() &&
-         sensor <= stream.claims.back() && std::ranges::binary_search(stream.claims, sensor);
-}
+bool claims(const Stream& stream, SensorId sensor) { return is_among(stream.claims, sensor); }
 
 }  // namespace
 

@@ -24,6 +24,16 @@ constexpr Duration denial_lasts = 1s;
 // Bounds the size of an answer.
 constexpr std::size_t loading_sensors_max = 1 << 14;
 
+// A long request takes a while to send and to answer, and each repeat would add as much again.
+constexpr Duration claim_time_per_sensor = 2us;
+constexpr Duration load_time_per_sensor = 10us;
+constexpr int load_doublings_max = 3;
+
+Duration time_for(std::size_t sensors, Duration each) {
+  constexpr std::size_t few = 1000;
+  return static_cast<std::int64_t>(sensors - std::min(sensors, few)) * each;
+}
+
 }  // namespace
 
 void Claims::want(std::uint32_t index) {
@@ -34,15 +44,16 @@ void Claims::want(std::uint32_t index) {
   sensors_.close_window(index);
   sensors_.hot(index).latest = {};
   sensors_.set_reported(index, beginning_of_time);
-  unsettled_.push_back(index);
+  unsettled_.add(index);
   changed_ = true;
   claim_at_ = long_ago;
 }
 
 void Claims::withdraw(std::uint32_t index) {
   sensors_[index].claim = Claim::wanted;
-  std::erase(unsettled_, index);
-  if (loading_ && std::ranges::count(loading_->indexes, index) > 0) loading_.reset();
+  unsettled_.remove(index);
+  if (loading_ && std::ranges::binary_search(loading_->ask.sensors, sensors_[index].id))
+    loading_.reset();
   changed_ = true;
 }
 
@@ -53,7 +64,7 @@ void Claims::deny(std::uint32_t index, std::string why) {
   sensor.denial = std::move(why);
   sensors_.close_window(index);
   sensors_.set_reported(index, end_of_time);
-  std::erase(unsettled_, index);
+  unsettled_.remove(index);
   waiting_.stir(index);
 }
 
@@ -92,12 +103,13 @@ void Claims::on_moved_away(std::uint32_t index) {
   const std::optional<SensorState::Rival> rival = sensor.rival;
   want(index);
   sensor.rival = rival;  // So it holds no seal meanwhile.
+  may_have_rivals_ = true;
   if (rival) sensor.rival->seen_writing_for = {};
 }
 
 bool Claims::has_loaded() const {
   const auto has_rival = [&](std::uint32_t index) { return sensors_[index].rival.has_value(); };
-  return std::ranges::all_of(unsettled_, has_rival);
+  return std::ranges::all_of(unsettled_.all(), has_rival);
 }
 
 void Claims::on_opened() {
@@ -108,7 +120,7 @@ void Claims::on_opened() {
 void Claims::on_closed() {
   open_ = false;
   loading_.reset();
-  unsettled_.clear();
+  unsettled_ = {};
   for (std::uint32_t index = 0; index < sensors_.size(); ++index) {
     SensorState& sensor = sensors_[index];
     if (sensor.presence == Presence::leaving) sensor.presence = Presence::here;
@@ -137,7 +149,8 @@ bool Claims::is_alive(const StreamWriter& writer, const Stream& stream,
   const bool writes = std::exchange(rival.delivered, delivered) != delivered &&
                       (context_.dataset->archive || writer.stable() >= recent - rival_slack);
   if (writes || !closes_if_silent(stream, *writer.config())) {
-    rival.seen_writing_for += std::min(elapsed, 2 * ask_every);
+    rival.seen_writing_for += std::min(
+        elapsed, 2 * (ask_every + time_for(unsettled_.all().size(), claim_time_per_sensor)));
   }
   return rival.seen_writing_for >= stream.grace + rival_slack;
 }
@@ -152,7 +165,8 @@ bool Claims::tend_rivals(const StreamWriter& writer) {
   if (config == nullptr) return false;
   std::vector<std::pair<std::uint32_t, std::string>> lost;
   bool found = false;
-  for (const std::uint32_t index : unsettled_) {
+  may_have_rivals_ = false;
+  for (const std::uint32_t index : unsettled_.all()) {
     SensorState& sensor = sensors_[index];
     const Stream* rival = claimant_of(*config, sensor.id);
     if (rival == nullptr || rival->slot == context_.slot) {
@@ -163,6 +177,7 @@ bool Claims::tend_rivals(const StreamWriter& writer) {
     if ((!sensor.rival || context_.now.steady >= claim_at_) && may_have_left(sensor.id))
       sensor.moved_away = true;
     found = found || !sensor.rival;
+    may_have_rivals_ = true;
     if (!sensor.rival) sensor.rival = SensorState::Rival{context_.now.steady};
     if (is_alive(writer, *rival, *sensor.rival)) {
       lost.emplace_back(index, fmt::format("it is being written by {}", rival->owner));
@@ -189,7 +204,7 @@ std::vector<SensorId> Claims::to_open_with() const {
 std::vector<SensorId> Claims::to_claim(const StreamWriter& writer) const {
   if (!open_) return to_open_with();
   std::vector<SensorId> wanted;
-  for (const std::uint32_t index : unsettled_) {
+  for (const std::uint32_t index : unsettled_.all()) {
     if (!writer.holds(sensors_[index].id)) wanted.push_back(sensors_[index].id);
   }
   return wanted;
@@ -202,7 +217,8 @@ bool Claims::take_due() {
 
 void Claims::ask(StreamWriter& writer, bool standing_by) {
   if (context_.now.steady >= claim_at_) {
-    claim_at_ = context_.now.steady + (standing_by ? standby_asks_every : ask_every);
+    claim_at_ = context_.now.steady + (standing_by ? standby_asks_every : ask_every) +
+                time_for(unsettled_.all().size(), claim_time_per_sensor);
     const std::vector<SensorId> wanted = to_claim(writer);
     if (!wanted.empty()) writer.claim(wanted);
   }
@@ -219,7 +235,7 @@ void Claims::ask(StreamWriter& writer, bool standing_by) {
 
 void Claims::start_loading(const StreamWriter& writer, bool authoritative) {
   Loading loading{.authoritative = authoritative};
-  for (const std::uint32_t index : unsettled_) {
+  for (const std::uint32_t index : unsettled_.all()) {
     const SensorState& sensor = sensors_[index];
     if (authoritative ? writer.holds(sensor.id) : sensor.moved_away)
       loading.indexes.push_back(index);
@@ -241,7 +257,9 @@ Uptime Claims::on_turn(const StreamWriter& writer) {
   if (unsettled().empty()) return never;
   if (!loading_) return claim_at_;
   if (context_.now.steady >= loading_->ask_at) {
-    loading_->ask_at = context_.now.steady + ask_every;
+    const int doublings = std::min(loading_->asks++, load_doublings_max);
+    loading_->ask_at = context_.now.steady + ask_every +
+                       time_for(loading_->indexes.size(), load_time_per_sensor) * (1 << doublings);
     const Message message{group_, KeyMessage{loading_->ask}};
     for (const NodeId node : writer.replicas()) context_.network.send(peer_of(node), message);
   }
@@ -256,8 +274,7 @@ void Claims::settle(std::uint32_t index) {
 }
 
 void Claims::end_loading() {
-  std::erase_if(unsettled_,
-                [&](std::uint32_t index) { return sensors_[index].claim == Claim::held; });
+  unsettled_.remove_if([&](std::uint32_t index) { return sensors_[index].claim == Claim::held; });
   changed_ = std::exchange(loading_, std::nullopt)->authoritative || open_;
 }
 

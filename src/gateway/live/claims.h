@@ -2,6 +2,7 @@
 // that their earlier writers left.
 #pragma once
 
+#include "gateway/live/index_list.h"
 #include "gateway/live/waiting.h"
 
 namespace freezeframe::gateway {
@@ -14,6 +15,7 @@ class Claims {
     std::vector<std::uint32_t> indexes;
     bool authoritative = false;  // Else it only looks for moves, while another writes them.
     Uptime ask_at = long_ago;
+    int asks = 0;
   };
 
   Claims(Context& context, GroupId group, Sensors& sensors, Waiting& waiting)
@@ -70,9 +72,12 @@ class Claims {
   // Whether every sensor is held or denied, but for those that wait for a rival to go.
   bool has_loaded() const;
 
+  // If not, no unsettled sensor has a rival.
+  bool may_have_rivals() const { return may_have_rivals_; }
+
   // Their claims are wanted or loading.
   std::span<const std::uint32_t> unsettled() const {
-    return resting_ ? std::span<const std::uint32_t>() : unsettled_;
+    return resting_ ? std::span<const std::uint32_t>() : unsettled_.all();
   }
 
  private:
@@ -87,12 +92,13 @@ class Claims {
   const GroupId group_;
   Sensors& sensors_;
   Waiting& waiting_;
-  std::vector<std::uint32_t> unsettled_;
+  IndexList unsettled_;
   std::optional<Loading> loading_;
   std::optional<std::uint32_t> last_denied_;
   bool open_ = false;
   bool resting_ = false;
   bool changed_ = false;
+  bool may_have_rivals_ = false;
   Uptime claim_at_ = never;
   std::optional<std::string> stopped_;
 };

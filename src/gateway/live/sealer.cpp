@@ -36,6 +36,7 @@ constexpr Duration handed_on_within_max = 250ms;
 // frontier until then, for as long as its group is out, so a seal far past that would only make
 // them late.
 void hold_for_rivals(GroupState& group) {
+  if (!group.claims.may_have_rivals()) return;
   const StreamWriter& writer = *group.stream.writer();
   for (const std::uint32_t index : group.claims.unsettled()) {
     const Instant oldest = Waiting::hold_of(group.waiting.line_of(index));
