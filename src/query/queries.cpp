@@ -360,8 +360,19 @@ std::vector<MovedSensor> Queries::moves_for(const Query& query) const {
                            ? end_of_time
                            : instant_needed(query);
   std::vector<MovedSensor> moves;
-  for (const MovedSensor& move : store_.moves) {
-    if (move.after < last && selects(selection_of(query), move.sensor)) moves.push_back(move);
+  const Selection& selection = selection_of(query);
+  const std::set<MovedSensor>& all = store_.moves;
+  for (auto move = all.begin(); move != all.end();) {
+    if (selects(selection, move->sensor)) {
+      if (move->after < last) moves.push_back(*move);
+      ++move;
+      continue;
+    }
+    // A read of a few sensors must not pay for the moves of all the others.
+    const auto next = std::ranges::upper_bound(*selection, move->sensor);
+    move = next == selection->end()
+               ? all.end()
+               : all.lower_bound({*next, GroupId{}, Instant::min(), Instant::min()});
   }
   return moves;
 }
