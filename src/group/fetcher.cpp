@@ -79,6 +79,10 @@ Duration Fetcher::rest_after(const Fetched& fetched) const {
 }
 
 Uptime Fetcher::on_turn(Duration patience, Now now) {
+  if (request_ && now.steady >= request_->until) {
+    // On a narrow link, the answer is still coming.
+    request_->until = state_.network.inflow(peer_of(request_->source)).arriving_at() + timeout_;
+  }
   if (request_ && now.steady < request_->until) return request_->until;
   if (request_) {
     RARE_PATH("fetch: timed out");

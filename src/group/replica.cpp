@@ -395,6 +395,15 @@ bool Replica::advance_calmly(Now now) {
 void Replica::count_silences(Now now) {
   silence_.count(state_.verified && peers_.hears_majority(now), peers_.out_of_touch_for(now),
                  now.steady - std::max(peers_.last_heard_a_peer(), now.steady - 1h), now.wall);
+  // P10. On a narrow link a batch may take longer than its writer's grace.
+  for (const StreamId stream : silence_.overdue()) {
+    const std::optional<Peer> writer = publisher_.writer_of(stream);
+    const Uptime heard_at = writer ? state_.network.inflow(*writer).arriving_at() : long_ago;
+    if (heard_at == long_ago || !silence_.on_bytes(stream, std::max(now.steady - heard_at, 0ns)))
+      continue;
+    RARE_PATH("silence: a batch is on its way");
+    publisher_.tell_row(*writer, stream, now);  // Or it would take itself for deaf.
+  }
 }
 
 void Replica::note_least_grace() {

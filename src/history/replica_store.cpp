@@ -463,7 +463,7 @@ void ReplicaStore::save_checkpoint() {
                shape.checkpoint_spacing * likely_size(shape, *edge, checkpoint_size_));
   if (index.added_weight() < weight_in_checkpoint_ + gap) return;
   const Instant last = checkpoints_.empty() ? base->at() : checkpoints_.back().at;
-  if (edge->at <= last || index.weight_between(last, edge->at) < gap) return;
+  if (edge->at <= last || index.weight_between(last, edge->at) < gap || !picture_fits()) return;
   weight_in_checkpoint_ = weight_in_edge_;
   checkpoints_.push_back(
       {edge->at, nullptr, log.append(edge->log_entry()), edge->digest.has_value()});
@@ -494,6 +494,12 @@ void ReplicaStore::describe_log(Base& next) const {
   if (first != checkpoints_.end()) {
     next.first_ordinal = std::min(next.first_ordinal, first->place.ordinal);
   }
+}
+
+bool ReplicaStore::picture_fits() const {
+  return edge->latest.bytes() + edge->newcomers.bytes() +
+             sensor_tails->keys.size() * sizeof(SensorTails::Keys) <=
+         shape.picture_bytes_max;
 }
 
 bool ReplicaStore::could_release_log() const {

@@ -156,6 +156,9 @@ class ReplicaStore {
   void confirm_moves(const std::vector<MovedSensor>& real, Instant before);  // As in a History.
   bool base_has_false_moves() const;
 
+  // Whether a base or a checkpoint could hold the picture.
+  bool picture_fits() const;
+
   // Whether saving the base again, as it is, would free a segment.
   bool could_release_log() const;
 

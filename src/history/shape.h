@@ -53,6 +53,9 @@ struct HistoryShape {
   std::size_t chunk_bytes = 512 << 10;
   // Batches are refused when less than this is free, so that votes and the directory still work.
   std::uint64_t reserve_bytes = 64 << 20;
+  // The latest records and keys of a group's sensors. Their encoding cannot pass 4 GiB, so beyond
+  // this the base stays as it is.
+  std::size_t picture_bytes_max = std::size_t{3584} << 20;
   // Between two passes of the scrubber.
   Duration scrub_rest = 10min;
 

@@ -70,7 +70,7 @@ class StoredHistory final : public History {
         compactor_(
             store_, retention_, seat.node, [this] { on_installed(); }, repair_),
         source_(store_, compactor_, send_),
-        copier_(store_, retention_, compactor_, send_, std::move(recovered.backfill),
+        copier_(store_, retention_, compactor_, network, send_, std::move(recovered.backfill),
                 [this] { listener_.on_synced(); }),
         tier_(seat, group, store_, retention_,
               [this](const FileRef& file, bool in_tier) { copier_.repair(file, in_tier); }),
@@ -349,7 +349,7 @@ class StoredHistory final : public History {
     const bool behind = tidies && store_.advance(awaited_);
     if (tidies && !behind && lane_ == Lane::log) tidy_at_ = now.steady + timing::tick / 2;
     const bool answered = queries_.resume();
-    source_.on_turn();
+    source_.on_turn(now);
     const Uptime tier_due = tier_.on_turn(now, copying(), copier_.backfill().active());
     const Uptime due =
         std::min({tier_due, copier_.on_turn(now), scrubber_.on_turn(now), keep_up(now)});

@@ -27,3 +27,10 @@ def test_a_range_crosses_a_narrow_link_about_once(trio: Cluster) -> None:
         assert rows(trio, *span, "--cluster", file) == expected
     assert len(expected) == count
     assert link.carried < 3 * 400 * count
+
+
+def test_a_script_saves_all_its_lines_over_a_narrow_link(trio: Cluster) -> None:
+    count = 2500
+    with from_afar(trio, 0, link=NarrowLink(megabits=10)) as file:
+        answers = trio("write", "--wait", "60s", "--cluster", file, input=lines_of(count)).stdout
+    assert [json.loads(line)["status"] for line in answers.splitlines()] == ["saved"] * count

@@ -72,9 +72,10 @@ Result<> BackfillNote::save(const Folder& folder) const {
   return folder.save(backfill_note_name, *this);
 }
 
-Backfill::Backfill(ReplicaStore& store, CopySource::Send send, std::optional<BackfillNote> note,
-                   std::function<void(const FileRef&)> on_missing)
+Backfill::Backfill(ReplicaStore& store, const Network& network, CopySource::Send send,
+                   std::optional<BackfillNote> note, std::function<void(const FileRef&)> on_missing)
     : store_(store),
+      network_(network),
       send_(std::move(send)),
       on_missing_(std::move(on_missing)),
       note_(std::move(note)) {
@@ -129,7 +130,7 @@ Uptime Backfill::on_turn(bool copying, Now now) {
     if (!download_) {
       if (const Uptime due = start_download(now); !download_) return due;
     }
-    if (std::optional<AskChunk> ask = download_->on_turn(now)) {
+    if (std::optional<AskChunk> ask = download_->on_turn(network_, now)) {
       ask->bytes_max = chunk_size().next();
       ask->copy = source_.copy;
       ask->tier = store_.in_tier.url;

@@ -44,8 +44,8 @@ struct BackfillNote {
 class Backfill {
  public:
   // `on_missing` names a file that no source has sent. Its peers may have cut their blocks apart.
-  Backfill(ReplicaStore& store, CopySource::Send send, std::optional<BackfillNote> note,
-           std::function<void(const FileRef&)> on_missing);
+  Backfill(ReplicaStore& store, const Network& network, CopySource::Send send,
+           std::optional<BackfillNote> note, std::function<void(const FileRef&)> on_missing);
 
   // The note is on the disk, and a base that lacks files is about to be adopted.
   void begin(BackfillNote note);
@@ -93,6 +93,7 @@ class Backfill {
   void forget_list();
 
   ReplicaStore& store_;
+  const Network& network_;
   const CopySource::Send send_;
   const std::function<void(const FileRef&)> on_missing_;
   std::optional<BackfillNote> note_;

@@ -11,8 +11,8 @@
 namespace freezeframe::storage {
 namespace {
 
-// 400,000 sensors in one group would need a tenth of this.
-constexpr std::uint64_t base_size_max = 512 << 20;
+// No encoding is longer.
+constexpr std::uint64_t base_size_max = UINT32_MAX;
 
 // A file may expire at the peer in mid-copy. One that is missing each time is damaged there.
 constexpr unsigned setbacks_max = 3;
@@ -53,14 +53,15 @@ Tree::Wanted read_by_merge(const MergePlan& plan, const Base& peers, Instant at)
 }  // namespace
 
 Copier::Copier(ReplicaStore& store, Retention& retention, Compactor& compactor,
-               CopySource::Send send, std::optional<BackfillNote> note,
+               const Network& network, CopySource::Send send, std::optional<BackfillNote> note,
                std::function<void()> on_stopped)
     : store_(store),
       retention_(retention),
       compactor_(compactor),
+      network_(network),
       send_(std::move(send)),
       on_stopped_(std::move(on_stopped)),
-      backfill_(store, send_, std::move(note),
+      backfill_(store, network, send_, std::move(note),
                 [this](const FileRef& file) { note_damaged(file); }) {}
 
 void Copier::set_peers(Nodes peers) {
@@ -191,10 +192,11 @@ Uptime Copier::take_steps(Now now) {
   if (std::exchange(out_of_room_, false)) wait_for_room(now);
   if (copy_ && awaits_room(now)) return room_at_;
   while (!job_) {
+    if (copy_ && copy_->parsed) take_offer(*std::exchange(copy_->parsed, std::nullopt), now);
     if (!download_ && copy_) start_copy_step(now);
     if (!download_ && !copy_ && !job_) start_repair_step(now);
     if (!download_) break;
-    if (std::optional<AskChunk> ask = download_->on_turn(now)) {
+    if (std::optional<AskChunk> ask = download_->on_turn(network_, now)) {
       ask->base = least_useful_base();
       ask->can_wait = true;
       // A link that is slow already would only take longer over each answer.
@@ -205,7 +207,7 @@ Uptime Copier::take_steps(Now now) {
       send_(peer_of(download_->peer()), *ask);
     }
     if (download_->state() == Download::State::running) return download_->due();
-    finish_download(now);
+    finish_download();
   }
   if (job_ || copy_ || damaged_.empty() || peers_.empty()) return never;
   return next_repair_;
@@ -256,7 +258,7 @@ void Copier::start_repair_step(Now now) {
   start_copy_step(now);
 }
 
-void Copier::finish_download(Now now) {
+void Copier::finish_download() {
   Download done = *std::exchange(download_, std::nullopt);
   const bool complete = done.state() == Download::State::complete;
   patience_ = complete ? done.patience() : timing::retry_download_after;
@@ -269,16 +271,25 @@ void Copier::finish_download(Now now) {
   if (!complete) return on_file(fail({ErrorCode::not_found, {}}));
   if (!copy_) return save(damaged_.front(), done.take());
   if (!copy_->lacking.empty()) return save(copy_->lacking.back(), done.take());
-  take_offer(done.take(), now);
+  parse_offer(done.take());
 }
 
-void Copier::take_offer(const Bytes& bytes, Now now) {
-  const auto parse = [&]() -> Result<Base> {
-    Base base = TRY(deserialize<Base>(TRY(unwrap(bytes))));
-    TRY(Checkpoint::from(base.checkpoint));
-    return base;
-  };
-  Result<Base> offer = parse();
+void Copier::parse_offer(Bytes bytes) {
+  job_ = true;
+  store_.jobs.run(
+      Lane::upkeep,
+      [bytes = SharedBytes(std::move(bytes))]() -> Result<Base> {
+        Base base = TRY(deserialize<Base>(TRY(unwrap(bytes.span()))));
+        TRY(Checkpoint::from(base.checkpoint));
+        return base;
+      },
+      [this](Result<Base> offer) {
+        job_ = false;
+        copy_->parsed = std::move(offer);
+      });
+}
+
+void Copier::take_offer(Result<Base> offer, Now now) {
   const Base& own = *store_.base;
   if (!offer || offer->at() < least_useful_base()) return stop_copy();
   if (copy_->purpose == Purpose::catch_up) retention_.inherit(*offer);

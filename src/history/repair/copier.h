@@ -10,8 +10,8 @@ namespace freezeframe::storage {
 class Copier {
  public:
   // `on_stopped` is called, from the `done` of a job, when the copy of a base ends with no change.
-  Copier(ReplicaStore& store, Retention& retention, Compactor& compactor, CopySource::Send send,
-         std::optional<BackfillNote> note, std::function<void()> on_stopped);
+  Copier(ReplicaStore& store, Retention& retention, Compactor& compactor, const Network& network,
+         CopySource::Send send, std::optional<BackfillNote> note, std::function<void()> on_stopped);
 
   void set_peers(Nodes peers);
   Backfill& backfill() { return backfill_; }
@@ -58,8 +58,9 @@ class Copier {
     std::vector<FileRef> in_tier;  // Of the offer. They stay there.
     MergeGoal goal;
     std::shared_ptr<const MergePlan> plan;
-    std::set<FileName> unsound;  // Files that are here, but must be fetched all the same.
-    std::set<FileName> mended;   // Of those. A later plan must not have them fetched again.
+    std::set<FileName> unsound;          // Files that are here, but must be fetched all the same.
+    std::set<FileName> mended;           // Of those. A later plan must not have them fetched again.
+    std::optional<Result<Base>> parsed;  // An offer that has just come.
     Uptime offered;
     bool offer_outdated = false;  // Files were fetched since, which may have taken long.
     std::vector<FileRef> lacking;
@@ -82,8 +83,9 @@ class Copier {
   void start_copy_step(Now now);
   void start_repair_step(Now now);
   void download(NodeId peer, const FileRef& file, Duration pause);
-  void finish_download(Now now);
-  void take_offer(const Bytes& bytes, Now now);
+  void finish_download();
+  void parse_offer(Bytes bytes);
+  void take_offer(Result<Base> offer, Now now);
   std::vector<FileRef> overdue_blocks() const;
   bool do_without(const FileRef& file);
   Spans own_spans() const;
@@ -105,6 +107,7 @@ class Copier {
   ReplicaStore& store_;
   Retention& retention_;
   Compactor& compactor_;
+  const Network& network_;
   const CopySource::Send send_;
   const std::function<void()> on_stopped_;
   Nodes peers_;

@@ -63,9 +63,17 @@ void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
     if (!ask.needs_no_batches && !pins_base(now)) {
       if (now.steady < pinned_until_ + timing::pin_rest) return;
       pinned_until_ = now.steady + timing::pin_time;
+      pinned_offset_ = 0;
     }
-    waiting_[from] = ask;
-  } else if (ask.file == offer_name_) {
+    const bool has_waited = !waiting_.insert_or_assign(from, ask).second;
+    if (has_waited && ask.can_wait) send_(from, FileChunk{.serial = ask.serial, .rising = true});
+  } else if (ask.file == offer_.name) {
+    // Only a copy that is getting on keeps the pin, so none can keep it for ever.
+    if (!ask.needs_no_batches && ask.offset > pinned_offset_ && ask.offset < offer_.bytes.size()) {
+      pinned_offset_ = ask.offset;
+      extend_pin(offer_.bytes.size(), now);
+    }
+    offer_wanted_at_ = now.steady;
     send_base(from, ask);
   } else if (can_stay_in_tier(ask, store_)) {
     send_(from,
@@ -99,20 +107,57 @@ void CopySource::serve(Peer to, const AskChunk& ask, const Folder& folder, Lane 
       });
 }
 
-void CopySource::on_turn() {
-  if (waiting_.empty() || compactor_.busy()) return;
-  Base offer = *store_.base;
-  offer.in_tier = tiered_files(store_);
-  offer_ = wrap(serialize(offer));
-  offer_name_ = FileName{checksum(offer_)};
+void CopySource::extend_pin(std::size_t base_bytes, Now now) {
+  const Duration needed =
+      timing::pin_time + static_cast<std::int64_t>(base_bytes) * timing::pin_time_per_byte;
+  if (pins_base(now)) pinned_until_ = std::max(pinned_until_, now.steady + needed);
+}
+
+bool CopySource::is_offer_current() const {
+  return offer_.base.lock() == store_.base && offer_.in_tier == serialize(tiered_files(store_));
+}
+
+void CopySource::on_turn(Now now) {
+  if (waiting_.empty()) {
+    if (!offer_.bytes.empty() && now.steady > offer_wanted_at_ + timing::offer_kept_for)
+      offer_ = {};
+    return;
+  }
+  offer_wanted_at_ = now.steady;
+  if (making_offer_ || compactor_.busy()) return;
+  if (is_offer_current()) return answer_waiting();
+  extend_pin(store_.base->checkpoint.latest.size(), now);
+  make_offer();
+}
+
+// Those who wait get it even if the base has moved meanwhile, as it may just after any answer.
+void CopySource::make_offer() {
+  making_offer_ = true;
+  store_.jobs.run(
+      Lane::upkeep,
+      [base = store_.base, in_tier = tiered_files(store_)] {
+        Base offered = *base;
+        offered.in_tier = in_tier;
+        SharedBytes bytes(wrap(serialize(offered)));
+        const FileName name{checksum(bytes.span())};
+        return Offer{base, serialize(in_tier), std::move(bytes), name};
+      },
+      [this](Offer made) {
+        making_offer_ = false;
+        offer_ = std::move(made);
+        answer_waiting();
+      });
+}
+
+void CopySource::answer_waiting() {
   for (const auto& [peer, ask] : std::exchange(waiting_, {})) send_base(peer, ask);
 }
 
 void CopySource::send_base(Peer to, const AskChunk& ask) {
   const ByteSpan rest =
-      ByteSpan(offer_).subspan(std::min<std::uint64_t>(ask.offset, offer_.size()));
+      offer_.bytes.span().subspan(std::min<std::uint64_t>(ask.offset, offer_.bytes.size()));
   send_(to,
-        FileChunk{ask.serial, offer_name_, ask.offset, offer_.size(),
+        FileChunk{ask.serial, offer_.name, ask.offset, offer_.bytes.size(),
                   SharedBytes(rest.first(std::min(rest.size(), bytes_for(ask, store_.shape))))});
 }
 

@@ -18,6 +18,7 @@ std::optional<Duration> Download::on_chunk(Peer from, const FileChunk& chunk, No
     state_ = chunk.is_in_tier ? State::in_tier : State::missing;
     return {};
   }
+  bytes_.reserve(chunk.file_size);
   bytes_.insert(bytes_.end(), chunk.bytes.span().begin(), chunk.bytes.span().end());
   if (bytes_.size() == chunk.file_size) state_ = State::complete;
   ++ask_.serial;
@@ -34,8 +35,13 @@ std::optional<Duration> Download::on_chunk(Peer from, const FileChunk& chunk, No
   return now.steady - first_asked_at_;
 }
 
-std::optional<AskChunk> Download::on_turn(Now now) {
+std::optional<AskChunk> Download::on_turn(const Network& network, Now now) {
   if (state_ != State::running || now.steady < due_) return {};
+  if (unanswered_ > 0) {
+    // The chunk is on its way, or behind one that is. Asking again would only bring a copy.
+    due_ = std::max(due_, network.inflow(peer_of(peer_)).arriving_at() + patience_);
+    if (now.steady < due_) return {};
+  }
   if (unanswered_ == 0) first_asked_at_ = now.steady;
   if (unanswered_++ == timing::unanswered_max) {
     state_ = State::silent;

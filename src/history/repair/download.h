@@ -30,7 +30,7 @@ class Download {
   std::optional<Duration> on_chunk(Peer from, const FileChunk& chunk, Now now);
 
   // What to send to the peer now, if anything.
-  std::optional<AskChunk> on_turn(Now now);
+  std::optional<AskChunk> on_turn(const Network& network, Now now);
   Uptime due() const { return due_; }
 
   // How long it waits for a chunk before it asks again.

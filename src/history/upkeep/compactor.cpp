@@ -274,6 +274,12 @@ bool Compactor::start_next(bool thorough, std::uint64_t free_bytes) {
   if (!step && thorough && configured_ && needs_saving_again())
     step = BaseStep{base.at(), false, base.horizon};
   if (!step) return true;
+  if (!store_.picture_fits()) {
+    trouble_ =
+        "its sensors' latest records are too large to store as one picture, so its log is neither "
+        "compressed nor expired. Record into a dataset with more groups";
+    return true;
+  }
   // The new base's sensor tails must cover all that goes beneath it.
   store_.infer_delivery();
   const auto is_beneath = [&](const BatchRef& batch) { return batch.reach <= step->to; };

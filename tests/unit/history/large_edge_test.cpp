@@ -87,5 +87,49 @@ TEST(LargeEdges, GiveTheSameAnswersAsSmallOnes) {
   }
 }
 
+TEST(LargePictures, ThatNoBaseCouldHoldStayInTheLogWithAWarning) {
+  HistoryShape shape = HistoryShape::tiny();
+  shape.picture_bytes_max = 100;
+  Traffic traffic(1, DatasetKind::live);
+  Rig rig({}, shape);
+  rig.configure(traffic.config);
+  traffic.grow(200);
+  traffic.feed(rig);
+  rig.run(2s);
+  EXPECT_EQ(rig->base(), beginning_of_time);
+  EXPECT_NE(rig->usage().trouble.find("too large"), std::string::npos);
+  traffic.check_all(rig);
+}
+
+class LargeBase : public testing::Test {
+ protected:
+  LargeBase() {
+    source.configure(traffic.config);
+    copy.configure(traffic.config);
+    traffic.grow(200);
+    traffic.feed(source);
+    source.run(2s);
+  }
+
+  Traffic traffic{1, DatasetKind::live};
+  Rig source{NodeId{0}};
+  Rig copy{NodeId{1}};
+};
+
+TEST_F(LargeBase, IsMadeReadyOffTheLiveThreadAndOnlyOnce) {
+  const auto answers_to_an_ask = [&] {
+    source.sent.clear();
+    source->on_message(peer_of(copy.node), AskChunk{.can_wait = true}, source.now);
+    source.turn();
+    return source.sent;
+  };
+  ASSERT_TRUE(answers_to_an_ask().empty());
+  // The asker must not take the wait for silence.
+  EXPECT_TRUE(std::get<FileChunk>(answers_to_an_ask().at(0).second).rising);
+  source.run();
+  EXPECT_FALSE(std::get<FileChunk>(source.sent.back().second).bytes.empty());
+  EXPECT_FALSE(std::get<FileChunk>(answers_to_an_ask().at(0).second).bytes.empty());
+}
+
 }  // namespace
 }  // namespace freezeframe::storage::large_edge_test
