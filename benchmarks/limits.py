@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""How much of a narrow link `write` and `range` use, and how a writer's time grows with its sensors.
+"""How much of a narrow link `write` and `range` use, and how long very many sensors take.
 
 Usage: limits.py PROGRAM. It needs root, and makes a network of its own.
 """
