@@ -104,7 +104,7 @@ Duration shortest_lateness(const Dataset& dataset) {
 
 Core::Core(Network& network, Setup setup, CatalogPtr catalog, Now now)
     : context_(network, std::move(setup), std::move(catalog), now),
-      clock_(now),
+      clock_(now, context_.policy.times_by_own_clock),
       causes_(context_),
       buffer_limit_(context_.setup.options.buffer_bytes),
       late_paid_at_(now.steady) {
@@ -430,7 +430,8 @@ void Core::hear(const Offer& offer) {
     const Instant shown = instant_of(offer.time) + offer.waited;
     time_mark_in(offer.ticket) == second_is_the_gateways
         ? clock_.hear_fraction(offer.key.sensor, shown, context_.now.steady)
-        : clock_.hear_sensor(offer.key.sensor, shown, context_.now.steady);
+        : clock_.hear_sensor(offer.key.sensor, shown, context_.now.steady,
+                             place->writer->sensors().clock(place->index).timing().rate);
   }
 }
 
@@ -578,7 +579,11 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
 }
 
 Uptime Core::on_turn(Now now) {
-  for (const Held& early : std::span(context_.doubted).subspan(doubted_dated_)) hear(early.offer());
+  for (const Held& early : std::span(context_.doubted).subspan(doubted_dated_)) {
+    Offer offer = early.offer();
+    offer.waited += context_.now.steady - early.arrival.earliest;
+    hear(offer);
+  }
   // Sealing by a clock that was read after the sources would make late what came in between.
   const bool clock_moved = read_clock(now);
   if (fatal_) old_names_.reset();

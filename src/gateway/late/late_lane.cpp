@@ -350,10 +350,12 @@ bool LateLane::log(const Item& item, Instant frontier) {
   return true;
 }
 
-// What an outage has left behind says nothing of what the writer hears now.
+// What an outage has left behind says nothing of what the writer hears now. Nor does a record that
+// this gateway could not have saved either.
 void LateLane::note_miss(const Item& item, Duration put_off) {
   const Duration lateness = group_.stream.lateness();
-  if (item.base < context_.clock_at(item.arrival.earliest) - lateness ||
+  if ((item.offer.flags & came_early) != 0 ||
+      item.base < context_.clock_at(item.arrival.earliest) - lateness ||
       item.base < context_.clock - lateness - put_off - miss_age_max)
     return;
   misses_.add(item.offer.key.sensor, item.base, group_.sensors.clock(item.index).timing().rate,

@@ -110,6 +110,22 @@ TEST(Standby, WaitsForNoDeadElderOnceTheStreamIsClosed) {
 }
 
 // The writer of group 1 cannot follow the sensor there, since it cannot reach its first group.
+TEST(Standby, ThatFindsEveryFrameFutureLeavesTheGroupToItsPartner) {
+  Rig rig({.lateness = 50ms});
+  const SensorId pmu = rig.add_sensor(0, {.rate = 100});
+  const GatewayOptions pair{
+      .slot = "north", .standby = true, .session_of = [](auto&&...) { return 1U; }};
+  Station& writer = rig.add_gateway({pmu}, pair);
+  Station& standby = rig.add_gateway({pmu}, pair);
+  for (std::uint64_t seq = 1; seq <= 500; ++seq) {
+    writer.send({pmu, seq, rig.now()});
+    standby.send({pmu, seq + 50, rig.now() + 500ms});
+    rig.run_for(10ms);
+  }
+  EXPECT_EQ(standby.core().status().streams_opened, 0U);
+  EXPECT_EQ(writer.count(Verdict::saved), 500U);
+}
+
 TEST(Standby, TakesOverForASensorThatItHasFollowedIntoTheGroup) {
   Rig rig({.groups = 2});
   const SensorId mover = rig.add_sensor(0);
