@@ -292,7 +292,7 @@ Result<> Reader::summary(Instant from, Instant to, std::uint32_t points, const R
     ReadTerms terms = terms_of(options);
     terms.first_choice = first_choice;
     const auto asked = std::make_shared<std::future<Result<Answer>>>(launch<Answer>([&](auto done) {
-      impl_->loops.dispatch({{question, terms, done}});
+      impl_->gatherer.ask_further({{question, terms, done}});
     }));
     return [this, asked, to] { return impl_->await(std::move(*asked), to); };
   };

@@ -46,6 +46,11 @@ void leave_out(const std::vector<Hold>& lost, Query& query) {
   if (span != lost.end()) picture->at = std::min(picture->at, span->from);
 }
 
+// Perhaps the whole roster has been replaced since the reader last heard from it.
+bool may_have_moved(const Error& error) {
+  return error.code == ErrorCode::unavailable || error.code == ErrorCode::lost;
+}
+
 class PlainReceiver final : public Receiver {
  public:
   explicit PlainReceiver(std::function<void(Result<Parts>)> done) : done_(std::move(done)) {}
@@ -75,6 +80,27 @@ void Gatherer::gather(Query query, const ReadTerms& terms, std::shared_ptr<Recei
 void Gatherer::gather(Query query, const ReadTerms& terms,
                       std::function<void(Result<Parts>)> done) {
   gather(std::move(query), terms, std::make_shared<PlainReceiver>(std::move(done)));
+}
+
+bool Gatherer::take_newest_roster(Question& question) {
+  const Nodes roster =
+      update([&](const Placement& known) { return known.roster_of(question.group); });
+  return !roster.empty() && std::exchange(question.roster, roster) != roster;
+}
+
+void Gatherer::ask_further(std::vector<Asker::Task> tasks) {
+  for (Asker::Task& task : tasks) {
+    take_newest_roster(task.question);
+    task.done = [this, asked = std::make_shared<Asker::Task>(task)](Result<Answer> answer) {
+      if (answer || !may_have_moved(answer.error())) return asked->done(std::move(answer));
+      dispatcher_.refresh_within(asked->terms, [this, asked, error = answer.error()] {
+        if (!take_newest_roster(asked->question)) return asked->done(fail(error));
+        RARE_PATH("read: a later page follows its group");
+        ask_further({*asked});
+      });
+    };
+  }
+  dispatcher_.dispatch(std::move(tasks));
 }
 
 void Gatherer::set_lost(std::span<const LostSpan> spans) {
@@ -255,8 +281,7 @@ void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answ
   Result<> taken = answer ? receiver.take(part, *answer) : fail(answer.error());
   if (taken) {
     attempt.parts[part].answer = std::move(*answer);
-  } else if (taken.error().code != ErrorCode::unavailable &&
-             taken.error().code != ErrorCode::lost) {
+  } else if (!may_have_moved(taken.error())) {
     if (attempt.failed.exchange(true)) return;
     if (is_wide_picture(attempt.request.query, attempt.request.terms) &&
         taken.error().code == ErrorCode::unstable) {
@@ -272,7 +297,6 @@ void Gatherer::on_answer(Attempt& attempt, std::size_t part, Result<Answer> answ
 
 void Gatherer::conclude(Attempt& last) {
   CHECK(!last.failed, "a read that has failed at one group never concludes");
-  // Perhaps the whole roster has been replaced since the reader last heard from it.
   if (last.unanswered)
     return refresh_and_retry(std::move(last.request), std::move(last.why_unanswered));
   Request& request = last.request;

@@ -65,6 +65,9 @@ class Gatherer {
   void gather(Query query, const ReadTerms& terms, std::shared_ptr<Receiver> receiver);
   void gather(Query query, const ReadTerms& terms, std::function<void(Result<Parts>)> done);
 
+  // For the later pages of a read. Each follows its group, if that has moved to other nodes.
+  void ask_further(std::vector<Asker::Task> tasks);
+
   // For the reads that allow them.
   void set_lost(std::span<const LostSpan> spans);
 
@@ -91,6 +94,7 @@ class Gatherer {
   };
   struct Attempt;
 
+  bool take_newest_roster(Question& question);  // Returns whether it is another.
   void attempt(Request request);
   void ask_own_groups(Request request, std::vector<SensorId> members);
   void ask_for_moves(Request request, std::vector<SensorId> members);

@@ -55,6 +55,11 @@ void Placement::add_group(GroupId group, const Nodes& roster, std::string_view s
   if (std::exchange(rosters_[group], roster) != roster) ++version_;
 }
 
+Nodes Placement::roster_of(GroupId group) const {
+  const auto found = rosters_.find(group);
+  return found != rosters_.end() ? found->second : Nodes();
+}
+
 void Placement::place(SensorId sensor, GroupId group) {
   Groups& groups = groups_by_sensor_[raw(sensor)];
   if (std::ranges::find(groups, group) == groups.end()) groups.push_back(group);

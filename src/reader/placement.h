@@ -25,6 +25,8 @@ class Placement {
 
   void absorb(const Catalog& catalog, const Dataset& dataset);
 
+  Nodes roster_of(GroupId group) const;  // Empty if it is not known.
+
   // Rises whenever a roster changes.
   std::uint64_t version() const { return version_; }
 

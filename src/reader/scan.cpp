@@ -142,7 +142,7 @@ void Scan::top_up(std::size_t feed, std::vector<Asker::Task>& tasks) {
 void Scan::proceed(std::unique_lock<std::mutex>& lock, std::vector<Asker::Task> tasks) {
   const std::function<void()> wake = std::exchange(wake_, {});
   lock.unlock();
-  if (!tasks.empty()) dispatcher_.dispatch(std::move(tasks));
+  if (!tasks.empty()) gatherer_.ask_further(std::move(tasks));
   if (wake) wake();
 }
 
@@ -174,9 +174,9 @@ Result<Scan::Step> Scan::find_lane(std::function<void()>& wake) {
     if (fill(lanes_.back(), tasks)) step = Step::page;
   }
   if (step == Step::waiting) wake_ = std::move(wake);
-  Dispatcher& dispatcher = dispatcher_;  // Once unlocked, `wake` may run and finish the scan.
+  Gatherer& gatherer = gatherer_;  // Once unlocked, `wake` may run and finish the scan.
   lock.unlock();
-  if (!tasks.empty()) dispatcher.dispatch(std::move(tasks));
+  if (!tasks.empty()) gatherer.ask_further(std::move(tasks));
   return step;
 }
 

@@ -41,7 +41,7 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   std::size_t scans_running() const { return std::max(ticket_.use_count() - 1, 1L); }
 
   Scan(Gatherer& gatherer, std::function<ReadTerms()> renew, ScanManner manner)
-      : dispatcher_(gatherer.dispatcher()),
+      : gatherer_(gatherer),
         ticket_(gatherer.scan_ticket()),
         renew_(std::move(renew)),
         manner_(manner) {}
@@ -66,7 +66,7 @@ class Scan final : public Receiver, public std::enable_shared_from_this<Scan> {
   bool fill(Lane& lane, std::vector<Asker::Task>& tasks);
   Result<Step> find_lane(std::function<void()>& wake);
 
-  Dispatcher& dispatcher_;
+  Gatherer& gatherer_;
   const std::shared_ptr<const void> ticket_;
   std::function<ReadTerms()> renew_;
   const ScanManner manner_;

@@ -145,6 +145,22 @@ TEST(Assembly, AScanThatIsNotReadStopsAsking) {
   EXPECT_EQ(cluster.node(0).answers + cluster.node(1).answers + cluster.node(2).answers, 1);
 }
 
+TEST(AScan, FollowsItsGroupToOtherNodes) {
+  FakeCluster cluster(1);
+  for (std::uint64_t seq = 0; seq < 1000; ++seq) cluster.add(0, 0, seq, early + seq * 1us);
+  const RangeQuery query{early - 1ms, early + 1ms};
+  const auto scan =
+      Scan::start(cluster.reader().gatherer(), query, [&] { return cluster.within(0s); });
+  cluster.run(100ms);
+  cluster.add_group();
+  std::swap(cluster.group(0).roster, cluster.group(1).roster);
+  for (const std::uint32_t id : {0, 1, 2}) cluster.node(id).paused = true;
+  std::optional<Result<Records>> result;
+  scan->collect([&](Result<Records> records) { result = std::move(records); });
+  ASSERT_TRUE(cluster.await(result)) << result->error().message;
+  EXPECT_EQ(encoded(**result), encoded(cluster.expected_range(query.from, query.to)));
+}
+
 TEST(Assembly, OneUnstableGroupRefusesTheWholeReadButNotOneOfOtherSensors) {
   FakeCluster cluster(2);
   cluster.add(0, 0, 1, early);
