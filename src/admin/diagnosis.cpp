@@ -297,8 +297,14 @@ void warn_of_silent_nodes(const Survey& survey, Diagnosis& diagnosis) {
     diagnosis.warnings.push_back(
         fmt::format("no answer from {}; no replica is there", describe_nodes(down_and_empty)));
   }
+  const bool may_have_the_only_copy =
+      std::ranges::any_of(survey.catalog->groups, [&](const auto& each) {
+        const std::optional<ShortSpan> span =
+            short_span_of(each.second, survey.status.at(each.first));
+        return span && span->copies == 0;
+      });
   // I6. A canvass does without one node, and no more.
-  if (to_strike.size() > 1) {
+  if (to_strike.size() > 1 && !may_have_the_only_copy) {
     diagnosis.warnings.push_back(fmt::format(
         "a group that lost a disk in a power cut would wait for {}; run `freezeframe strike` on "
         "those that are gone for good",

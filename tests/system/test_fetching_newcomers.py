@@ -3,7 +3,7 @@
 import time
 
 from harness import Cluster, eventually
-from nodes import paused
+from nodes import paused, start_nodes, state_of
 from test_second_faults import await_members, first_group, lose_node_0, with_blocks
 from tiers import Site, answers, await_eviction, fill, local_blocks, metric, site, troubles
 from usage import MakeCluster, Script, now, record, write
@@ -48,3 +48,15 @@ def test_its_peers_go_on_evicting_and_it_copies_nothing_from_the_tier(site: Site
     eventually(lambda: first_group(cluster)["short_of_copies"] is None)
     assert not local_blocks(cluster, 3) and not metric(cluster, 3, "tier_evicted_bytes_total")
     assert answers(cluster, written) == before
+
+
+def test_a_drain_waits_until_the_history_has_three_copies_again(make_cluster: MakeCluster) -> None:
+    cluster, _ = with_blocks(make_cluster)
+    cluster("replace", "--after", "12s")
+    cluster.kill(0)
+    await_members(cluster, 1, 2, 3)
+    cluster("drain", 0, "--no-wait")  # So that it does not take its place back.
+    start_nodes(cluster, 0)
+    eventually(lambda: state_of(cluster, 0) != "down")
+    assert "No replica is left" in cluster("drain", 0).stdout
+    assert first_group(cluster)["short_of_copies"] is None
