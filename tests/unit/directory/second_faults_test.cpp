@@ -89,6 +89,17 @@ TEST_F(ASecondGroup, ThatWasRemovedHasThreeVotersAsSoon) {
   EXPECT_TRUE(gets_voters(with_the_spare, 8s)) << directory.describe();
 }
 
+TEST_F(ASecondGroup, InMidMoveHasThreeVotersAsSoon) {
+  sim::Fabric& fabric = directory.fabric();
+  const auto unreached = fabric.block({nullptr, &directory.node(6)});
+  ASSERT_TRUE(directory.change(ReplaceReplica{group, NodeId{5}, NodeId{6}}));
+  directory.world().run_for(1s);
+  ASSERT_EQ(directory.status(NodeId{4}, group).config.value().replicas().size(), 4);
+  directory.node(3).kill();
+  fabric.lift(unreached);
+  EXPECT_TRUE(gets_voters(with_the_spare, 8s)) << directory.describe();
+}
+
 TEST_F(ASecondGroup, KeepsItsDirectorysWriterWhileAnotherLinkFlaps) {
   const NodeId flapping{(raw(writer()) + 1) % 3};
   const StreamId stream = writers_stream();
