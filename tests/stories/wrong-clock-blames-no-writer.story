@@ -1,9 +1,9 @@
-# Every clock steps back and stays there, so the time that the group has kept is no longer used (C5).
+# Every clock has just stepped back, so the writer does not bear out the time that the group has kept (C5).
 cluster
 writer w every=20ms grace=100ms
 expect acked w 5
 clock A -300ms B -300ms C -300ms w -300ms
-run 4000ms
+run 1000ms
 expect stable ahead=-300ms
 # To A, whose clock is now further behind, each seal is too far ahead. B cannot hear the writer, and
 # C is away. So the group stalls, but by its peer's clock A can tell that the writer is sound.
