@@ -9,14 +9,15 @@ from pmu import RATE
 from python_package import freezeframe as ff
 from scripted_pmu import Counting
 from site_gateway import Gateway, final_records
-from usage import (EXPIRED, MS, SECOND, digests, import_text, nanos, now, picture, records_stored,
-                   rows, save)
+from usage import (EXPIRED, HOLD_LEAD, HOLD_TRAIL, MS, SECOND, digests, import_text, nanos, now,
+                   picture, records_stored, rows, save)
 
 STEP = 20 * MS
 
 
 def hold_and_expire(cluster: Cluster, start: int, end: int) -> None:
-    cluster("hold", "add", f"@{start}", f"@{end}", "--why", "a fault")
+    """Just that span is kept."""
+    cluster("hold", "add", f"@{start + HOLD_LEAD}", f"@{end - HOLD_TRAIL}", "--why", "a fault")
     cluster("dataset", "set", "live", "--lateness", "2ms", "--retention", "2s", "--yes")
     past = f"@{time.time_ns() + 200 * MS}"
     eventually(lambda: digests(cluster, past) == [EXPIRED] * 3)

@@ -7,8 +7,8 @@ from typing import Any
 import pytest
 from clocks import DAY, Clock
 from harness import Cluster, Program, eventually
-from usage import (EXPIRED, MakeCluster, archived, digests, import_text, load, now, record, rows,
-                   save, shifted, write)
+from usage import (EXPIRED, HOLD_LEAD, HOLD_TRAIL, MakeCluster, archived, digests, import_text,
+                   load, now, record, rows, save, save_apart, shifted, write)
 
 
 @pytest.fixture
@@ -93,11 +93,11 @@ def test_each_dataset_that_has_had_a_name_can_be_restored(
 def test_history_outlives_a_shortened_retention_and_only_what_is_there_is_counted(
         trio: Cluster, make_cluster: MakeCluster, vault: Path) -> None:
     load(trio, 400, 1000, seconds=3).wait()
-    held = [save(trio, "bus", number) for number in range(5)]
+    held = [save_apart(trio, "bus", number) for number in range(5)]
     eventually(lambda: list((trio.data_dir(0) / "group-0/history").glob("*")))
     first = back_up(trio, vault)
     digest = trio("digest", first["at"]).stdout
-    trio("hold", "add", shifted(held[1], 1), held[3], "--why", "a fault")
+    trio("hold", "add", shifted(held[1], HOLD_LEAD + 1), held[3], "--why", "a fault")
     trio("dataset", "set", "live", "--retention", "1s", "--yes")
     await_expiry(trio, first["at"])
     second = back_up(trio, vault)
@@ -124,7 +124,7 @@ def test_a_held_span_outlives_its_dropped_hold(
     end = save(trio, "bus", 7)
     trio("hold", "add", start, end, "--why", "a fault")
     trio("dataset", "set", "live", "--retention", "1s", "--yes")
-    await_expiry(trio, shifted(end, 1000))
+    await_expiry(trio, shifted(end, HOLD_TRAIL + 1000))
     back_up(trio, vault)
     trio("hold", "drop", 1)
     back_up(trio, vault)  # The span may be there still, with no hold in the catalogue.

@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from harness import Cluster, eventually
+from usage import HOLD_LEAD, shifted
 
 LONG = ("--wait", "60s")
 
@@ -173,6 +174,7 @@ def test_a_hold_keeps_an_event_past_retention(cluster: Cluster) -> None:
         return cluster.run("at", at, expect=None).returncode == 4
 
     unheld = save(cluster, "relay", amps=1)
+    cluster("at", shifted(unheld, 2 * HOLD_LEAD), *LONG)
     event = save(cluster, "relay", amps=2)
     before = raw_picture(cluster, event)
     hold = cluster.json("hold", "add", event, event, "--why", "line 7", "--json")

@@ -9,8 +9,8 @@ import pytest
 from harness import Cluster, eventually
 from nodes import dead, healthy, kill_nodes, settle, start_again_with_nothing, start_nodes
 from test_forced_recovery import LOST
-from usage import (MakeCluster, Script, agreed_digests, digest, digests, group_of, nanos, now,
-                   place, record, rows, save, verdict)
+from usage import (HOLD_LEAD, HOLD_TRAIL, MakeCluster, Script, agreed_digests, digest, digests,
+                   group_of, nanos, now, place, record, rows, save, verdict)
 
 
 def warnings(cluster: Cluster) -> str:
@@ -204,7 +204,9 @@ def test_settings_that_the_directory_lost_come_back_from_the_groups(cluster: Clu
         "recover", "--trust-disks", "--yes", expect=None).stdout)
 
     eventually(lambda: "30d" in cluster("dataset", "list").stdout)
-    assert stamp in cluster("hold", "list").stdout
+    [hold] = cluster.json("hold", "list", "--json")["holds"]  # The groups know only what they keep.
+    assert (nanos(hold["from"]), nanos(hold["to"])) == (nanos(stamp) - HOLD_LEAD,
+                                                        nanos(stamp) + HOLD_TRAIL)
 
 
 def test_a_directory_that_is_put_back_gives_out_no_id_again(trio: Cluster, tmp_path: Path) -> None:

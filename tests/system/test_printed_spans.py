@@ -5,7 +5,7 @@ from pathlib import Path
 
 from harness import Cluster, eventually
 from python_package import freezeframe as ff
-from usage import EXPIRED, digests, import_text, nanos, rows, save, shifted
+from usage import EXPIRED, HOLD_TRAIL, digests, import_text, nanos, rows, save, save_apart, shifted
 
 LEFT_OUT = "a record exactly at the start, which is left out"
 
@@ -41,7 +41,7 @@ def test_an_archives_extent_has_every_record(trio: Cluster, tmp_path: Path) -> N
 
 
 def test_a_live_datasets_span_keeps_its_first_record(trio: Cluster, tmp_path: Path) -> None:
-    stamps = [save(trio, "bus", number) for number in range(4)]
+    stamps = [save_apart(trio, "bus", number) for number in range(4)]
     trio("at", stamps[3], "--wait", "60s")
     [extent] = rows(trio, "extent")
     advice = f"{LEFT_OUT}; start at {extent['from']}"
@@ -54,7 +54,7 @@ def test_a_live_datasets_span_keeps_its_first_record(trio: Cluster, tmp_path: Pa
     trio("hold", "add", shifted(stamps[3], -1), stamps[3], "--why", "one record")
 
     trio("dataset", "set", "live", "--retention", "1s", "--yes")
-    eventually(lambda: digests(trio, shifted(stamps[3], 1000)) == [EXPIRED] * 3)
+    eventually(lambda: digests(trio, shifted(stamps[3], HOLD_TRAIL + 1000)) == [EXPIRED] * 3)
     assert rows(trio, "extent")[0]["from"] == extent["from"]
     assert exported(trio, tmp_path / "held", *span) == [0, 1]
 

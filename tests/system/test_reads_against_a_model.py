@@ -14,7 +14,7 @@ import pytest
 from harness import Cluster, eventually
 from read_model import Row, Sensor, Span
 from served import Site
-from usage import MS, SECOND, MakeCluster, Script, group_of, import_text, nanos, place
+from usage import HOLD_LEAD, MS, SECOND, MakeCluster, Script, group_of, import_text, nanos, place
 
 GROUPS = 3
 HUGE = 2**62
@@ -200,7 +200,7 @@ def test_reads_give_what_the_model_does(make_cluster: MakeCluster, seed: int) ->
     # It starts amid bad data, so that a last good value has to be looked for, and may be gone.
     stamps = sorted(row.stamp for row in history.sensors[0].view(False) if row.bad)
     hold = min(stamps[len(stamps) // 3], history.bad_at) + 1, history.end - SECOND
-    cluster("hold", "add", f"@{hold[0]}", f"@{hold[1]}", "--why", "a fault")
+    cluster("hold", "add", f"@{hold[0] + HOLD_LEAD}", f"@{hold[1]}", "--why", "a fault")
     cluster("dataset", "set", "live", "--retention", "1s", "--yes")
     for group in range(GROUPS):
         place(cluster, f"probe-{group}", group)

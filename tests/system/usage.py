@@ -13,6 +13,10 @@ from harness import PATIENCE_S, Cluster, eventually
 MS = 10**6
 SECOND = 10**9
 
+# What a hold keeps before and after its span.
+HOLD_LEAD = 250 * MS
+HOLD_TRAIL = MS
+
 MakeCluster = Callable[..., Cluster]
 Record = dict[str, Any]
 
@@ -67,6 +71,13 @@ def save(cluster: Cluster, sensor: str, value: object = 1, **fields: object) -> 
     [answer] = write(cluster, record(sensor, value, **fields))
     assert answer["status"] == "saved", answer
     return str(answer["stamp"])
+
+
+def save_apart(cluster: Cluster, sensor: str, value: object = 1) -> str:
+    """As `save`, but no hold of a later record keeps this one too."""
+    stamp = save(cluster, sensor, value)
+    cluster("at", shifted(stamp, HOLD_LEAD + 50 * MS), "--wait", "60s")
+    return stamp
 
 
 class Script:

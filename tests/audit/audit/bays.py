@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from .jobs import start, wait_for
-from .record import CLASSES, EXPIRED, Breach, Record
+from .record import CLASSES, EXPIRED, HOLD_TRAIL, Breach, Record
 from .scene import Scene
 from .site import PATIENCE_S, Client, roster_of
 from .values import nanos
@@ -112,7 +112,8 @@ class Bays:
         for hold in [hold for hold in holds if hold["id"] in self._read][:-HOLDS_LEFT]:
             self._operate("hold", "drop", hold["id"])
         for hold in (hold for hold in holds if hold["id"] not in self._read):
-            if self._ask("digest", f"@{nanos(hold['to']) + 1}").returncode != EXPIRED:
+            past = nanos(hold["to"]) + HOLD_TRAIL + 1
+            if self._ask("digest", f"@{past}").returncode != EXPIRED:
                 return False
             read = self._ask("range", hold["from"], hold["to"])
             if read.returncode not in (0, EXPIRED):

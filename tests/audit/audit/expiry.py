@@ -6,7 +6,7 @@ import time
 
 from .jobs import wait_for
 from .readers import perform, reads_of_holds
-from .record import AHEAD_MAX, EXPIRED, LAST_RETENTION, ROLLUP_STEP, Read, Record
+from .record import AHEAD_MAX, EXPIRED, HOLD_TRAIL, LAST_RETENTION, ROLLUP_STEP, Read, Record
 from .site import PATIENCE_S, Client
 
 REPEATS = 30
@@ -27,7 +27,7 @@ def outlive_records(client: Client, record: Record, seed: int) -> None:
     wait_for(record, "the last retention", lambda: client.operate(
         "dataset", "set", record.dataset, "--retention", f"{LAST_RETENTION}ns", "--yes"))
     past_all = Read("digest", max([record.cut_short + AHEAD_MAX,
-                                   *(hold.end + 1 for hold in record.holds)]))
+                                   *(hold.end + HOLD_TRAIL + 1 for hold in record.holds)]))
     wait_for(record, "every record to expire",
              lambda: all(ask(past_all, replica).code == EXPIRED for replica in range(3)))
     client.note("every record has expired")
