@@ -1,5 +1,5 @@
+#include "frontend/event_notices.h"
 #include "frontend/follow_events.h"
-#include "frontend/silences_in_series.h"
 #include "reading.h"
 #include "runtime/clock.h"
 #include "text/event_printer.h"
@@ -25,14 +25,14 @@ Result<> follow(Reading& reading, const std::vector<std::string>& conditions) {
   const std::vector<Instant> start = TRY(reading.open());
   EventStream stream(reading.reader(), start.empty() ? wall_now() : start[0], conditions,
                      reading.options());
-  SilencesInSeries silences(reading.reader(), reading.options(), stream.position());
+  EventNotices notices(reading.reader(), stream.position(), conditions, reading.options());
   EventPrinter printer(reading.notation());
   for (;;) {
     TRY(follow_events(reading.reader(), stream, [&](std::span<const Event> events) {
       printer.add(events);
       return emit(printer.take());
     }));
-    if (const std::string news = silences.news_through(stream.position()).text(); !news.empty())
+    for (const std::string& news : notices.news_through(stream.position()))
       fmt::print(stderr, "{}\n", news);
   }
 }

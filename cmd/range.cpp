@@ -1,7 +1,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "frontend/lost_notice.h"
 #include "frontend/matrix_output.h"
 #include "reading.h"
 #include "text/time_text.h"
@@ -51,11 +50,8 @@ Result<> print_range(Reading& reading, const RangeArguments& given) {
   const std::string_view unit = step ? "pictures" : rate ? "rows" : "records";
   fmt::print(stderr, "{} {} in ({}, {}]\n", count, unit, format_instant(span[0]),
              format_instant(span[1]));
-  reading.print_notices(span[0], span[1]);
-  if (!step) return {};
-  const std::string lost =
-      find_lost_notice(reading.reader(), span[0], span[1], *step, reading.options()).text();
-  if (!lost.empty()) fmt::print(stderr, "{}\n", lost);
+  step || rate ? reading.print_series_notices(span[0], span[1], step)
+               : reading.print_notices(span[0], span[1]);
   return {};
 }
 

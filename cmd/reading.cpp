@@ -221,6 +221,10 @@ void Reading::print_notices(const Picture& picture) {
   print_all(find_notices(*reader_, picture, options_, Caller::command), picture.at);
 }
 
+void Reading::print_series_notices(Instant from, Instant to, std::optional<Duration> step) {
+  print_all(find_series_notices(*reader_, from, to, step, options_, Caller::command), to);
+}
+
 void Reading::print_all(const std::vector<Notice>& notices, Instant end) const {
   print_later_names(end);
   for (const Notice& notice : notices) fmt::print(stderr, "{}\n", notice.text);

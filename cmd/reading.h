@@ -54,6 +54,7 @@ class Reading {
   // Likewise, all that there is to say of a span or a picture.
   void print_notices(Instant from, Instant to, std::span<const std::string> conditions = {});
   void print_notices(const Picture& picture);
+  void print_series_notices(Instant from, Instant to, std::optional<Duration> step);
 
   // To standard output, in any format but `raw`.
   AnswerOutput output();

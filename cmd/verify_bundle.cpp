@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "export/bundle.h"
+#include "frontend/doubt_notice.h"
 #include "group/absences.h"
 #include "operator.h"
 #include "reading.h"
@@ -51,9 +52,16 @@ class Silences {
   std::optional<ClusterStatus> status_;
 };
 
+void print_doubts(const std::vector<std::string>& sensors, std::string_view when) {
+  if (!sensors.empty()) fmt::print(stderr, "{}, {}\n", when, DoubtNotice{sensors}.text());
+}
+
 Result<std::uint64_t> compare_with_store(const BundleCheck& check,
                                          const bundle::Verified& verified) {
   const auto reader = TRY(Reader::connect(check.cluster_file, verified.head.dataset));
+  // Doubts may have arisen since the export.
+  const auto doubts = bundle::sensors_in_doubt(*reader, verified.head);
+  if (doubts && *doubts != verified.head.in_doubt) print_doubts(*doubts, "by now");
   Silences silences(check.cluster_file, reader->dataset()->sensors.size());
   return bundle::verify_against(*reader, check.wait, check.folder, verified,
                                 std::bind_front(&Silences::may_have_forgotten, &silences));
@@ -92,6 +100,7 @@ Result<> verify_bundle(const BundleCheck& check) {
   if (!check.key.empty()) key = TRY(read_public_key(check.key));
   const Result<bundle::Verified> verified = bundle::verify_files(check.folder, key.get());
   if (!verified) return about_it(verified.error());
+  print_doubts(verified->head.in_doubt, "when it was made");
   const Result<std::uint64_t> stored = check_against_store(check, *verified);
   if (!stored && stored.error().code == ErrorCode::mismatch) return about_it(stored.error());
   if (!stored && !check.cluster_file.empty()) {

@@ -6,7 +6,6 @@
 #include "base/glob.h"
 #include "client/span_parts.h"
 #include "freezeframe/grid.h"
-#include "frontend/lost_notice.h"
 #include "table_read.h"
 #include "tables/range_rows.h"
 #include "web/read_arguments.h"
@@ -105,12 +104,9 @@ Result<TableRead> read_range(Use use) {
   };
   TableRead table = TRY(read_records(use, step ? RecordKind::pictures : RecordKind::range, read));
   table.notices = [use, step] {
-    std::vector<Notice> notices = notices_of_span(use);
-    if (!step) return notices;
-    const LostNotice lost =
-        find_lost_notice(*use.reader, use.instants[0], use.instants[1], *step, use.options);
-    if (std::string text = lost.text(); !text.empty()) notices.push_back({"lost", std::move(text)});
-    return notices;
+    if (!step) return notices_of_span(use);
+    return find_series_notices(*use.reader, use.instants[0], use.instants[1], step, use.options,
+                               Caller::library);
   };
   return table;
 }

@@ -12,4 +12,4 @@
 
 **Cost.** `/v1/at` makes the command's search for gaps, if it has a sensor with no rate. A stream of such sensors makes it four times a second.
 
-**What is left.** Over HTTP, a stream of events, or of pictures as CSV or raw, has no room for a notice after its headers.
+**What is left.** Over HTTP, a stream as CSV or raw has no room for a notice after its headers, and one of events has none until its next event.

@@ -229,8 +229,15 @@ class ChangeFeed:
 
 
 class SilencesInSeries:
-    def __init__(self, reader: Reader, options: ReadOptions, start: int | None) -> None: ...
+    def __init__(self, reader: Reader, options: ReadOptions) -> None: ...
     def news_through(self, at: int) -> str: ...
+
+
+class EventNotices:
+    def __init__(
+        self, reader: Reader, start: int, where: list[str], options: ReadOptions
+    ) -> None: ...
+    def news_through(self, at: int) -> list[str]: ...
 
 
 class DoubtsInSeries:
@@ -250,9 +257,9 @@ def notices_of_picture(
 ) -> list[str]: ...
 
 
-def lost_notice_of_pictures(
+def notices_of_series(
     reader: Reader, start: int, end: int, step: int, options: ReadOptions
-) -> str: ...
+) -> list[str]: ...
 
 
 def notices_beside_gaps(

@@ -31,7 +31,7 @@ class Matrix(SpanAnswer):
         self.values = as_array(values, f"f{size}").reshape(len(self.sensors), len(self.times)).T
         self.units = {name: unit for name, unit in zip(self.sensors, units) if unit}
         self._answers(source, span, options)
-        source.warn_of_span(span, options)
+        source.warn_of_series(span, 0, options)
 
     @property
     def shape(self) -> tuple[int, ...]:

@@ -75,6 +75,13 @@ class Source:
         if self.warns:
             warn_of(_native.notices_of_span(self.reader, *span, options, conditions))
 
+    def warn_of_series(
+        self, span: tuple[int, int], step: int, options: _native.ReadOptions
+    ) -> None:
+        """Of the pictures at each step, or of a matrix, which has none."""
+        if self.warns:
+            warn_of(_native.notices_of_series(self.reader, *span, step, options))
+
     def fresh_catalog(self) -> Catalog:
         return self.adopt(self.reader.fetch_dataset())
 
@@ -186,7 +193,7 @@ class Subscription:
         self._stream = OfThisProcess(stream)
         self._taken: list[tuple[int, int, _native.Records]] = []
         self._doubts = _native.DoubtsInSeries()
-        self._silences = OfThisProcess(_native.SilencesInSeries(source.reader, options, None))
+        self._silences = OfThisProcess(_native.SilencesInSeries(source.reader, options))
         self._lock = threading.Lock()
 
     def __iter__(self) -> Subscription:
@@ -240,9 +247,10 @@ class Range(SpanAnswer):
         self._options = options.with_sensors(self._catalog.select(*present)) if present else options
         self._first_options = self._options if present else ahead  # For the first conversion.
         _native.check_start(source.reader, span[0], selected, ahead)
-        source.warn_of_span(span, self._first_options)
-        if source.warns and step is not None and step > 0:
-            warn_of([_native.lost_notice_of_pictures(source.reader, *span, step, self._options)])
+        if step is None:
+            source.warn_of_span(span, self._first_options)
+        else:
+            source.warn_of_series(span, step, self._first_options)
 
     @FoundOnce
     def sensors_with_gaps(self) -> list[str] | None:
@@ -416,12 +424,12 @@ def follow_events(
 ) -> Iterator[Events]:
     reader = source.reader
     stream = _native.EventStream(reader, after, conditions, options)
-    silences = OfThisProcess(_native.SilencesInSeries(reader, options, after))
+    notices = OfThisProcess(_native.EventNotices(reader, after, conditions, options))
     while True:
         start = stream.position()
         packed, kinds = reader.follow_events(stream)
         if source.warns:
-            warn_of([silences.get().news_through(stream.position())])
+            warn_of(notices.get().news_through(stream.position()))
         if kinds:
             sources = reader.with_sources(stream.position(), options, conditions)
             yield _events_of(source, (start, stream.position()), sources, packed, kinds)

@@ -2,7 +2,7 @@
 #include "frontend/notices.h"
 
 #include "binding.h"
-#include "frontend/lost_notice.h"
+#include "frontend/event_notices.h"
 #include "frontend/silences_in_series.h"
 
 namespace freezeframe::python {
@@ -28,10 +28,12 @@ auto notices_of_picture(Reader& reader, std::int64_t at, const std::shared_ptr<R
   return texts_of(find_notices(reader, picture, options, Caller::library));
 }
 
-auto lost_notice_of_pictures(Reader& reader, std::int64_t from, std::int64_t to, std::int64_t step,
-                             const ReadOptions& options) {
+auto notices_of_series(Reader& reader, std::int64_t from, std::int64_t to, std::int64_t step,
+                       const ReadOptions& options) {
   const GilReleased released;
-  return find_lost_notice(reader, instant(from), instant(to), Duration(step), options).text();
+  return texts_of(find_series_notices(reader, instant(from), instant(to),
+                                      step > 0 ? std::optional(Duration(step)) : std::nullopt,
+                                      options, Caller::library));
 }
 
 auto notices_of_summary(Reader& reader, std::int64_t from, std::int64_t to,
@@ -53,7 +55,7 @@ auto notices_beside_gaps(Reader& reader, std::int64_t from, std::int64_t to,
 void bind_notices(py::module_& module) {
   module.def("notices_of_span", notices_of_span);
   module.def("notices_of_picture", notices_of_picture);
-  module.def("lost_notice_of_pictures", lost_notice_of_pictures);
+  module.def("notices_of_series", notices_of_series);
   module.def("notices_of_summary", notices_of_summary);
   module.def("notices_beside_gaps", notices_beside_gaps);
   module.def("notices_of_late_log", [](const Reader& reader, std::int64_t from, std::int64_t to,
@@ -61,15 +63,20 @@ void bind_notices(py::module_& module) {
     return texts_of(find_late_log_notices(reader, instant(from), instant(to), options));
   });
   py::class_<SilencesInSeries>(module, "SilencesInSeries")
-      .def(py::init(
-               [](Reader& reader, const ReadOptions& options, std::optional<std::int64_t> from) {
-                 return SilencesInSeries(reader, options,
-                                         from ? std::optional(instant(*from)) : std::nullopt);
-               }),
-           py::keep_alive<1, 2>())
+      .def(py::init<Reader&, ReadOptions>(), py::keep_alive<1, 2>())
       .def("news_through", [](SilencesInSeries& silences, std::int64_t at) {
         const GilReleased released;
         return silences.news_through(instant(at)).text();
+      });
+  py::class_<EventNotices>(module, "EventNotices")
+      .def(py::init([](Reader& reader, std::int64_t from,
+                       const std::vector<std::string>& conditions, const ReadOptions& options) {
+             return std::make_unique<EventNotices>(reader, instant(from), conditions, options);
+           }),
+           py::keep_alive<1, 2>())
+      .def("news_through", [](EventNotices& notices, std::int64_t at) {
+        const GilReleased released;
+        return notices.news_through(instant(at));
       });
   py::class_<DoubtsInSeries>(module, "DoubtsInSeries")
       .def(py::init())

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "client/referred_classes.h"
+#include "client/span_parts.h"
 #include "history/reading/page.h"
 #include "reader/summaries.h"
 #include "runtime/clock.h"
@@ -280,7 +281,8 @@ void DerivedReads::learn_states(const DerivationPtr& derivation, Instant from,
 Result<> DerivedReads::read_range(const DerivationPtr& derivation,
                                   const std::vector<SensorId>& sensors, Instant from, Instant to,
                                   const ReadOptions& options, const EachPage& each) {
-  const ReadOptions whole = whole_records_of(derivation->with_references(sensors), options);
+  const ReadOptions whole =
+      with_classes_of(to, whole_records_of(derivation->with_references(sensors), options));
   const auto read = [&]() -> Result<> {
     const Derived deriver = TRY(launch<Derived>([&](auto done) {
                                   start_deriver(derivation, from, to, options, done);
@@ -291,12 +293,24 @@ Result<> DerivedReads::read_range(const DerivationPtr& derivation,
       TRY(deriver->add(page, is_last, out));
       return out.empty() ? Result<>() : each(out);
     };
-    TRY(reads_.read_range(
-        TRY(reads_.cover(to, whole)).range(looking_back_from(from, *derivation), to), whole,
-        [&](const Records& page) {
-          return reads_.show(page, whole, std::bind_front(add, false));
-        }));
-    return add(true, {});
+    Instant reached = looking_back_from(from, *derivation);
+    const auto read_to = [&](Instant end) -> Result<> {
+      TRY(reads_.read_range(TRY(reads_.cover(to, whole)).range(std::exchange(reached, end), end),
+                            whole, [&](const Records& page) {
+                              return reads_.show(page, whole, std::bind_front(add, false));
+                            }));
+      return add(true, {});
+    };
+    for (const Hold& loss : losses_passed(*reads_.dataset(), reached, to, options)) {
+      if (loss.to >= to || derivation->states().empty()) break;
+      TRY(read_to(loss.to));
+      const Picture states = TRY(
+          launch<Picture>([&](auto done) {
+            reads_.show_at(loss.to, whole_records_of(derivation->states(), options), done, true);
+          }).get());
+      TRY(deriver->learn(in_order_of_stamps(states)));
+    }
+    return read_to(to);
   };
   const Result<> done = read();
   return done ? done : fail(explained(done.error(), *derivation));

@@ -2,6 +2,7 @@
 
 #include "client/conditions.h"
 #include "client/moved_sensors.h"
+#include "client/span_parts.h"
 #include "directory/origins.h"
 #include "reader/asked_ahead.h"
 
@@ -57,12 +58,19 @@ Result<> EventWalk::read_to(Instant to, const Each& each) {
       manner_ == Manner::one_span ||
       ((options_.current_names || options_.names_at) && (options_.classes.empty() || classes_at_));
   for (;;) {
-    const Instant end = is_whole ? to : end_of_labels(*reads_.dataset(), position_, to);
-    const ChoicePtr choice = end == to ? last : TRY(choose(end));
-    options_.classes_at = classes_at_.value_or(end);
-    TRY(take_choice(choice, end));
+    const Instant labels_end = is_whole ? to : end_of_labels(*reads_.dataset(), position_, to);
+    const ChoicePtr choice = labels_end == to ? last : TRY(choose(labels_end));
+    options_.classes_at = classes_at_.value_or(labels_end);
+    const std::vector<Hold> losses =
+        losses_passed(*reads_.dataset(), position_, labels_end, options_);
+    const Instant end = losses.empty() ? labels_end : std::min(labels_end, losses.front().to);
+    TRY(take_choice(choice, labels_end));
     TRY(read_part(end, each));
     position_ = end;
+    if (!losses.empty() && end == losses.front().to) {
+      choice_ = nullptr;
+      finder_.note_loss();
+    }
     if (end == to) return {};
   }
 }

@@ -9,6 +9,7 @@
 #include "client/moved_sensors.h"
 #include "client/read_options.h"
 #include "client/scan_threads.h"
+#include "client/span_parts.h"
 #include "reader/schedule.h"
 #include "reader/units.h"
 
@@ -191,19 +192,39 @@ class MatrixFiller {
   }
 
   Result<> fill_rows(const std::function<void()>& on_step) {
-    numbers_.forget_values();
     filled_.assign(timings_.size(), 0);
-    const ReadOptions& options = numbers_.options();
-    const Instant from = matrix.times.front();
+    Instant from = matrix.times.front();
     const Instant to = std::min(reach_of(matrix.times.back()), horizon_);
+    for (const Hold& loss : losses_passed(*reader_.dataset(), from, to, numbers_.options())) {
+      if (from <= loss.from) TRY(read(from, loss.from, on_step));
+      leave_out(loss);
+      if (from = loss.to; from > to) return {};
+    }
+    TRY(read(from, to, on_step));
+    return fill_last_rows(to);
+  }
+
+  Result<> read(Instant from, Instant to, const std::function<void()>& on_step) {
+    const ReadOptions& options = numbers_.options();
+    numbers_.forget_values();
     TRY(add(*TRY(reader_.at(from, options)).records));
     const auto add_page = [&](const Records& page) {
       if (on_step) on_step();
       return add(page);
     };
-    TRY(takes_runs() ? read_runs(from, to, add_page)
-                     : reader_.range(from, to, options, add_page, RangeOrder::stored));
-    return fill_last_rows(to);
+    return takes_runs() ? read_runs(from, to, add_page)
+                        : reader_.range(from, to, options, add_page, RangeOrder::stored);
+  }
+
+  // Nothing is known of any sensor in a lost span, so its rows are NaN.
+  void leave_out(const Hold& loss) {
+    for (std::size_t place = 0; place < timings_.size(); ++place) {
+      const Track& track = numbers_.tracks()[place];
+      const Instant end = track.has_record()
+                              ? timings_[place].end_of_last(loss.from, track.stamp, track.flags)
+                              : beginning_of_time;
+      fill_until(place, loss.to, std::min(end, loss.from + 1ns));
+    }
   }
 
   // Whether each value is as it is stored, and is missing just when its record is bad or missed.

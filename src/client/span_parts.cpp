@@ -2,6 +2,7 @@
 
 #include "client/derived_reads.h"
 #include "client/moved_sensors.h"
+#include "log/spans.h"
 
 namespace freezeframe {
 
@@ -18,6 +19,16 @@ Result<ReadOptions> options_for_parts(Reader& reader, Instant to, const ReadOpti
     pinned.names_at = named.labels_changed + 1ns;
   }
   return pinned;
+}
+
+std::vector<Hold> losses_passed(const Dataset& dataset, Instant from, Instant to,
+                                const ReadOptions& options) {
+  std::vector<Hold> losses;
+  if (!options.allow_lost) return losses;
+  for (const auto& [after, through] : dataset.lost_spans()) {
+    if (after < through && after < to && through >= from) losses.push_back({after, through + 1ns});
+  }
+  return storage::merged(std::move(losses));
 }
 
 }  // namespace freezeframe

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "formats/parallel.h"
+#include "frontend/doubt_notice.h"
 #include "runtime/files/whole_file.h"
 
 namespace freezeframe::bundle {
@@ -50,6 +51,7 @@ Result<Written> write_files(Reader& reader, Head head, EVP_PKEY* key, const fs::
   TRY(make_folders(folder / comtrade_folder));
   Output output(folder);
   Written written{TRY(write_records(reader, head, output))};
+  head.in_doubt = TRY(sensors_in_doubt(reader, head));
   TRY(write_rest(written, std::move(head), key, output));
   const std::string manifest = print_manifest(output.sums());
   if (key != nullptr) TRY(output.add(signature_file, TRY(sign(*key, manifest))));
@@ -165,6 +167,12 @@ std::vector<Instant> ends_of_former_names(const Dataset& dataset) {
 }
 
 }  // namespace
+
+Result<std::vector<std::string>> sensors_in_doubt(Reader& reader, const Head& head) {
+  DoubtNotice doubts = find_doubt_notice(reader, std::array{head.from, head.to}, head.options);
+  if (!doubts.sensors) return fail(doubts.why_not);
+  return std::move(*doubts.sensors);
+}
 
 Result<> check_free(const fs::path& folder) {
   std::error_code ignored;

@@ -10,6 +10,9 @@ namespace freezeframe::bundle {
 // Fails with `unsafe` unless there is nothing at that path, or an empty folder.
 Result<> check_free(const std::filesystem::path& folder);
 
+// As far as the store knows by now.
+Result<std::vector<std::string>> sensors_in_doubt(Reader& reader, const Head& head);
+
 // The bundle is made beside `folder`, and takes its name only when it is whole. `head` needs only
 // the cluster, the span, the options and the line frequency. `key` may be null.
 Result<Written> write(Reader& reader, Head head, EVP_PKEY* key,

@@ -36,6 +36,8 @@ struct Head {
   bool gaps_as_of_0_8 = false;
   // A `.hdr` names the sensor wherever its `.cfg` does not. It is left out if no file needs that.
   bool names_sensors = true;
+  // The sensors that were known to have values in doubt. More may become so, and none is compared.
+  std::vector<std::string> in_doubt;
 };
 
 std::string print_head(const Head& head);

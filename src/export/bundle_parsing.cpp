@@ -66,6 +66,7 @@ std::string print_head(const Head& head) {
   if (!head.as_of_0_7) json["channel_rules"] = 2;
   if (!head.gaps_as_of_0_8 && head.gaps > 0) json["gap_rules"] = 2;
   if (head.names_sensors) json["names_sensors"] = true;
+  if (!head.in_doubt.empty()) json["in_doubt"] = head.in_doubt;
   for (const auto& [sensor, states] : head.earlier_states)
     json["earlier_states"].push_back({{"id", raw(sensor)}, {"states", states}});
   if (!head.guards_apostrophes) json.erase("guards_apostrophes");
@@ -93,6 +94,7 @@ Result<Head> parse_head(std::string_view text) {
     head.as_of_0_7 = !json.contains("channel_rules");
     head.gaps_as_of_0_8 = !json.contains("gap_rules");
     head.names_sensors = json.value("names_sensors", false);
+    head.in_doubt = json.value("in_doubt", std::vector<std::string>());
     for (const auto& each : json.value("earlier_states", Json::array()))
       each.at("states").get_to(head.earlier_states[SensorId(count_in(each.at("id")))]);
     head.options.current_names = json.at("current_names");

@@ -1,9 +1,13 @@
 #include "frontend/notices.h"
 
 #include <algorithm>
+#include <functional>
 
+#include "base/fail.h"
+#include "base/host.h"
 #include "client/ask_ahead.h"
 #include "client/doubt_tag.h"
+#include "client/span_parts.h"
 #include "frontend/angle_notice.h"
 #include "frontend/doubt_notice.h"
 #include "frontend/gap_notice.h"
@@ -29,6 +33,25 @@ void add_unnamed(std::vector<Notice>& notices, std::string_view kind, std::strin
   if (!text.empty()) notices.push_back({.kind = kind, .text = std::move(text), .count = count});
 }
 
+std::string_view late_option(Caller caller) {
+  return caller == Caller::command ? "--with-late" : "`with_late`";
+}
+
+// Adds the sensors of `more` to the notice of that kind, which `text_of` then words anew.
+template <class Found>
+void add_to(std::vector<Notice>& notices, std::string_view kind, Found more, const auto& text_of) {
+  if (more.sensors ? more.sensors->empty() : more.why_not.code == ErrorCode::expired) return;
+  const auto known = std::ranges::find(notices, kind, &Notice::kind);
+  if (known != notices.end()) {
+    if (!known->count || !more.sensors) return;
+    const std::set<std::string> named(known->sensors.begin(), known->sensors.end());
+    std::erase_if(*more.sensors, [&](const std::string& name) { return named.contains(name); });
+    more.sensors->insert(more.sensors->begin(), known->sensors.begin(), known->sensors.end());
+    notices.erase(known);
+  }
+  add(notices, kind, text_of(more), more.sensors);
+}
+
 // Those that a picture and a span both have.
 void add_common(std::vector<Notice>& notices, Reader& reader, std::span<const Instant> instants,
                 const ReadOptions& options, std::span<const std::string> conditions,
@@ -36,14 +59,14 @@ void add_common(std::vector<Notice>& notices, Reader& reader, std::span<const In
   const std::vector<LostSpan> lost =
       spans_left_out(*reader.dataset(), instants.front(), instants.back(), options);
   add_unnamed(notices, "lost", describe_left_out(lost), lost.size());
+  if (!lost.empty()) notices.back().counts_spans = true;
   const ReadOptions sources = sources_of(reader, instants.back(), options, conditions);
   const DoubtNotice doubt = find_doubt_notice(reader, instants, sources);
   add(notices, "in_doubt", doubt.text(), doubt.sensors);
   const PairingNotice pairing = find_pairing_notice(reader, instants, options, conditions);
   add(notices, "pairing", pairing.text(), pairing.sensors);
   const LateNotice late = find_late_notice(reader, instants, sources);
-  add(notices, "late", late.text(caller == Caller::command ? "--with-late" : "`with_late`"),
-      late.sensors);
+  add(notices, "late", late.text(late_option(caller)), late.sensors);
 }
 
 }  // namespace
@@ -76,6 +99,25 @@ std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const R
   const LostNotice lost = find_lost_notice(reader, picture, options);
   add(notices, "lost", lost.text(), lost.sensors);
   add_common(notices, reader, {&picture.at, 1}, options, {}, caller);
+  return notices;
+}
+
+std::vector<Notice> find_series_notices(Reader& reader, Instant from, Instant to,
+                                        std::optional<Duration> step, const ReadOptions& options,
+                                        Caller caller) {
+  std::vector<Notice> notices = find_notices(reader, from, to, options, {}, caller);
+  if (!notices.empty() && notices.front().stall) return notices;
+  Result<ReadOptions> of_span = options_for_parts(reader, to, options);
+  if (!of_span) return notices;  // The checks above have met the same error.
+  of_span->allows_unmatched = true;
+  if (from > beginning_of_time) {
+    add_to(notices, "in_doubt", find_doubt_notice(reader, {&from, 1}, *of_span),
+           std::mem_fn(&DoubtNotice::text));
+    add_to(notices, "late", find_late_notice(reader, {&from, 1}, *of_span),
+           [&](const LateNotice& late) { return late.text(late_option(caller)); });
+  }
+  const LostNotice lost = find_lost_notice(reader, from, to, step.value_or(1ns), *of_span);
+  add(notices, "lost", lost.text(), lost.sensors);
   return notices;
 }
 

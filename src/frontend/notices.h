@@ -15,6 +15,7 @@ struct Notice {
   std::vector<std::string> sensors;
   std::optional<std::size_t> count;  // Of what it is about, unless the check could not be made.
   std::optional<Error> stall;        // Only for a server: the span itself cannot be read now.
+  bool counts_spans = false;         // And not sensors.
 };
 
 // Whose options a notice names: `--with-late`, or `with_late`. A server looks before it
@@ -29,6 +30,12 @@ std::vector<Notice> find_notices(Reader& reader, Instant from, Instant to,
 // The picture is one that this reader gave with these options.
 std::vector<Notice> find_notices(Reader& reader, const Picture& picture, const ReadOptions& options,
                                  Caller caller);
+
+// For the pictures at each `step` of a span, or else for its matrix. Both also show records from
+// before the span.
+std::vector<Notice> find_series_notices(Reader& reader, Instant from, Instant to,
+                                        std::optional<Duration> step, const ReadOptions& options,
+                                        Caller caller);
 
 // Those that a summary has, besides its span's.
 std::vector<Notice> find_summary_notices(Reader& reader, Instant from, Instant to,

@@ -10,8 +10,9 @@ namespace {
 constexpr Duration check_every = 250ms;
 constexpr Duration check_wait = 1s;
 
-Result<Gaps> find_silences(Reader& reader, Instant from, Instant to, const ReadOptions& read) {
-  const ReadOptions options = sources_of(reader, to, read);
+Result<Gaps> find_silences(Reader& reader, Instant from, Instant to, const ReadOptions& read,
+                           const std::vector<std::string>& conditions) {
+  const ReadOptions options = sources_of(reader, to, read, conditions);
   CatalogView view = TRY(reader.catalog_at(to, options));
   std::erase_if(view.sensors, [&](SensorId id) { return view.dataset->find(id)->timing.rate > 0; });
   if (view.sensors.empty()) return Gaps();
@@ -21,8 +22,12 @@ Result<Gaps> find_silences(Reader& reader, Instant from, Instant to, const ReadO
 
 }  // namespace
 
-SilencesInSeries::SilencesInSeries(Reader& reader, ReadOptions options, std::optional<Instant> from)
-    : reader_(reader), options_(std::move(options)), checked_through_(from) {
+SilencesInSeries::SilencesInSeries(Reader& reader, ReadOptions options, std::optional<Instant> from,
+                                   std::vector<std::string> conditions)
+    : reader_(reader),
+      options_(std::move(options)),
+      conditions_(std::move(conditions)),
+      checked_through_(from) {
   options_.wait = check_wait;
   options_.allows_unmatched = true;
 }
@@ -71,7 +76,7 @@ void SilencesInSeries::start_check() {
   checking_through_ = reached_;
   // If no thread can be started, it runs when it is taken.
   check_ = std::async(std::launch::async | std::launch::deferred, find_silences, std::ref(reader_),
-                      *checked_through_, reached_, options_);
+                      *checked_through_, reached_, options_, conditions_);
 }
 
 void SilencesInSeries::take_check(GapNotice& news) {

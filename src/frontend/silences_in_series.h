@@ -14,8 +14,10 @@ namespace freezeframe {
 // a sensor once for each gap. `reader` must outlive it.
 class SilencesInSeries {
  public:
-  // `from` is where the stream starts, if that is before its first instant.
-  SilencesInSeries(Reader& reader, ReadOptions options, std::optional<Instant> from = {});
+  // `from` is where the stream starts, if that is before its first instant. `conditions` are
+  // those of a stream of events.
+  SilencesInSeries(Reader& reader, ReadOptions options, std::optional<Instant> from = {},
+                   std::vector<std::string> conditions = {});
 
   // The stream has reached this instant. Its `text` is empty if there is no news.
   GapNotice news_through(Instant at);
@@ -30,6 +32,7 @@ class SilencesInSeries {
 
   Reader& reader_;
   ReadOptions options_;
+  std::vector<std::string> conditions_;
   std::shared_ptr<const Dataset> dataset_;
   bool has_rateless_ = false;  // In that catalogue.
   std::optional<Instant> checked_through_;

@@ -249,7 +249,32 @@ void EventFinder::end_span(bool is_whole) {
 
 Result<> EventFinder::start(Instant from, const Past& past, const EventFinder* former) {
   std::vector<SensorId> fresh = sensors_;
-  if (former != nullptr) std::erase_if(fresh, [&](SensorId id) { return inherit(id, *former); });
+  const bool follows_a_loss = former != nullptr && former->has_passed_a_loss_;
+  if (former != nullptr && !follows_a_loss)
+    std::erase_if(fresh, [&](SensorId id) { return inherit(id, *former); });
+  TRY(learn(std::move(fresh), from, past));
+  if (follows_a_loss) note_unseen_changes(*former);
+  return {};
+}
+
+void EventFinder::note_unseen_changes(const EventFinder& former) {
+  for (auto& [id, track] : tracks_) {
+    const auto earlier = former.tracks_.find(id);
+    if (earlier == former.tracks_.end() ||
+        earlier->second.watch->thresholds != track.watch->thresholds)
+      continue;
+    const Track& before = earlier->second;
+    for (std::size_t index = 0; index < track.watch->thresholds.size(); ++index) {
+      const bool is_owed =
+          !before.states.state(index) && std::ranges::count(before.changed_unseen, index) > 0;
+      if (!is_owed && before.states.is_met(index) == track.states.is_met(index)) continue;
+      track.states.set_state(index, std::nullopt);
+      track.changed_unseen.push_back(index);
+    }
+  }
+}
+
+Result<> EventFinder::learn(std::vector<SensorId> fresh, Instant from, const Past& past) {
   if (fresh.empty()) return {};
   const std::shared_ptr<const Records> picture = TRY(past.picture(from, std::move(fresh)));
   std::vector<SensorId> unknown;
@@ -378,7 +403,9 @@ Result<> EventFinder::take_row(const Records& records, std::size_t row) {
     if (!before && track.began_earlier && !threshold.is_derived) in_doubt = &channel;
     // A boolean's first value is no change, unless its sensor reports only when something happens.
     const bool first_counts = begins && (!conditions_.empty() || sensor.timing.rate == 0);
-    if (!before && !first_counts && !gives_every_first_value_) return;
+    if (!before && !first_counts && !gives_every_first_value_ &&
+        std::ranges::count(track.changed_unseen, index) == 0)
+      return;
     const std::string_view condition = subject_of(sensor.id, index).second;
     events_.push_back({&sensor, &channel, condition, begins, records.stamp[row], records.time[row],
                        records.flags[row], value,

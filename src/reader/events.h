@@ -70,6 +70,10 @@ class EventFinder {
   // knows that of its own sensors.
   Result<> start(Instant from, const Past& past, const EventFinder* former = nullptr);
 
+  // It has passed over a lost span, so a finder that follows it starts from the picture. If a
+  // condition has changed meanwhile, its next value is an event, whichever way it goes.
+  void note_loss() { has_passed_a_loss_ = true; }
+
   // Call it after `start`. A value whose predecessor has expired then counts as the very first.
   void count_first_values();
 
@@ -104,9 +108,12 @@ class EventFinder {
     ThresholdStates states;
     bool began_earlier = false;  // Than what is kept, so a state that is not known may have been.
     bool has_moved = false;      // In this span.
+    std::vector<std::size_t> changed_unseen;  // Thresholds that did so in a lost span.
   };
 
   Watch watch_for(const Schema& schema, const std::vector<std::string>& channels) const;
+  Result<> learn(std::vector<SensorId> fresh, Instant from, const Past& past);
+  void note_unseen_changes(const EventFinder& former);
   bool inherit(SensorId sensor, const EventFinder& former);
   Result<Track*> track_of(const Records& records, std::size_t row);
   Result<> look_back(std::vector<SensorId>& unknown, Instant from, Instant to, const Past& past);
@@ -119,6 +126,7 @@ class EventFinder {
 
   DatasetPtr dataset_;
   bool counts_ = false;
+  bool has_passed_a_loss_ = false;
   bool gives_every_first_value_ = false;
   std::vector<Condition> conditions_;
   std::map<const Schema*, Watch> watches_;

@@ -1,6 +1,10 @@
 #include "web/notice_headers.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "base/check.h"
+#include "base/fail.h"
 
 namespace freezeframe::web {
 namespace {
@@ -9,6 +13,11 @@ struct Header {
   std::string_view kind;
   std::string_view name;
   bool has_zero = true;  // Otherwise it is left out when there is nothing to say.
+  bool counts_spans = false;
+
+  bool is_for(const Notice& notice) const {
+    return notice.kind == kind && notice.counts_spans == counts_spans;
+  }
 };
 
 constexpr Header gaps{"gaps", "Sensors-With-Gaps"};
@@ -18,34 +27,42 @@ constexpr Header in_doubt{"in_doubt", "Sensors-In-Doubt"};
 constexpr Header pairing{"pairing", "Sensors-Unpaired", false};
 constexpr Header angles{"angles", "Sensors-With-Later-Angles", false};
 constexpr Header rollups{"rollups", "Sensors-With-Old-Rollups", false};
-constexpr Header lost_spans{"lost", "Lost-Spans", false};
+constexpr Header lost_spans{"lost", "Lost-Spans", false, true};
 constexpr Header out_of_date{"lost", "Sensors-Out-Of-Date", false};
-
-void add_count(std::string_view name, std::optional<std::size_t> count, Response& response) {
-  response.headers.emplace_back(fmt::format("Freezeframe-{}", name),
-                                count ? std::to_string(*count) : "unknown");
-}
 
 void add_headers(std::span<const Notice> notices, std::initializer_list<Header> headers,
                  Response& response) {
-  for (const Notice& notice : notices)
-    CHECK(std::ranges::count(headers, notice.kind, &Header::kind) == 1, "a notice has a header");
+  std::size_t said = 0;
   for (const Header& header : headers) {
-    const auto notice = std::ranges::find(notices, header.kind, &Notice::kind);
-    if (notice != notices.end() || header.has_zero)
-      add_count(header.name, notice != notices.end() ? notice->count : 0, response);
+    const auto notice = std::ranges::find_if(notices, std::bind_front(&Header::is_for, header));
+    if (notice == notices.end() && !header.has_zero) continue;
+    said += notice != notices.end() ? 1 : 0;
+    const std::optional<std::size_t> count = notice != notices.end() ? notice->count : 0;
+    response.headers.emplace_back(fmt::format("Freezeframe-{}", header.name),
+                                  count ? std::to_string(*count) : "unknown");
   }
+  CHECK(said == notices.size(), "each notice has a header");
+}
+
+Result<> add_headers_of_span(std::span<const Notice> notices, Response& response) {
+  if (!notices.empty() && notices.front().stall) return fail(*notices.front().stall);
+  add_headers(notices, {gaps, start, lost_spans, late, in_doubt, pairing, out_of_date}, response);
+  return {};
 }
 
 }  // namespace
 
 Result<> add_span_headers(const Read& read, Response& response,
                           std::span<const std::string> conditions) {
-  const std::vector<Notice> notices = find_notices(*read.reader, read.instants[0], read.instants[1],
-                                                   read.options, conditions, Caller::server);
-  if (!notices.empty() && notices.front().stall) return fail(*notices.front().stall);
-  add_headers(notices, {gaps, start, lost_spans, late, in_doubt, pairing}, response);
-  return {};
+  return add_headers_of_span(find_notices(*read.reader, read.instants[0], read.instants[1],
+                                          read.options, conditions, Caller::server),
+                             response);
+}
+
+Result<> add_series_headers(const Read& read, std::optional<Duration> step, Response& response) {
+  return add_headers_of_span(find_series_notices(*read.reader, read.instants[0], read.instants[1],
+                                                 step, read.options, Caller::server),
+                             response);
 }
 
 void add_summary_headers(const Read& read, Response& response) {
@@ -71,13 +88,6 @@ void add_late_log_headers(const Read& read, Response& response) {
   if (std::erase_if(notices, [](const Notice& each) { return each.kind == "lost"; }) > 0)
     response.headers.emplace_back("Freezeframe-Entries-May-Be-Lost", "true");
   add_headers(notices, {in_doubt}, response);
-}
-
-void add_count_of(std::string_view what, const std::optional<std::vector<std::string>>& sensors,
-                  Response& response) {
-  if (sensors && sensors->empty()) return;
-  add_count(fmt::format("Sensors-{}", what),
-            sensors ? std::optional(sensors->size()) : std::nullopt, response);
 }
 
 }  // namespace freezeframe::web

@@ -10,13 +10,12 @@ namespace freezeframe::web {
 Result<> add_span_headers(const Read& read, Response& response,
                           std::span<const std::string> conditions = {});
 
+// The same for the pictures at each `step` of a span, or else for its matrix.
+Result<> add_series_headers(const Read& read, std::optional<Duration> step, Response& response);
+
 void add_summary_headers(const Read& read, Response& response);  // Besides those of its span.
 void add_picture_headers(const Read& read, const Picture& picture, Response& response);
 void add_headers_beside_gaps(const Read& read, Response& response);
 void add_late_log_headers(const Read& read, Response& response);
-
-// "Freezeframe-Sensors-" and `what`, unless there are none. Without a list, the count is unknown.
-void add_count_of(std::string_view what, const std::optional<std::vector<std::string>>& sensors,
-                  Response& response);
 
 }  // namespace freezeframe::web

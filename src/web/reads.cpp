@@ -1,6 +1,5 @@
 // The pages that give the same bytes as the commands of their names.
 #include "frontend/answer_output.h"
-#include "frontend/lost_notice.h"
 #include "frontend/matrix_output.h"
 #include "text/digest_printer.h"
 #include "web/notice_headers.h"
@@ -42,12 +41,8 @@ Result<> serve_range(Call& call) {
   const std::optional<double> rate =
       TRY(parse_matrix_rate(call.query.take("rate"), step.has_value(), is_long));
   const Read read = TRY(call.take_read(Shape::rows, {"t0", "t1"}));
-  TRY(add_span_headers(read, call.response));
-  if (step) {
-    const LostNotice lost =
-        find_lost_notice(*read.reader, read.instants[0], read.instants[1], *step, read.options);
-    add_count_of("Out-Of-Date", lost.sensors, call.response);
-  }
+  TRY(step || rate ? add_series_headers(read, step, call.response)
+                   : add_span_headers(read, call.response));
   const AnswerOutput output = output_of(read, call.response, is_long);
   TRY(step   ? output.pictures(read.instants[0], read.instants[1], *step)
       : rate ? write_matrix(output, read.instants[0], read.instants[1], *rate)

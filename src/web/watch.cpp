@@ -1,6 +1,7 @@
 // The pages that give a picture for each report, or each event, for as long as the client listens.
 #include <absl/strings/numbers.h>
 
+#include "frontend/event_notices.h"
 #include "frontend/follow_events.h"
 #include "frontend/report_stream.h"
 #include "frontend/silences_in_series.h"
@@ -14,15 +15,16 @@
 namespace freezeframe::web {
 namespace {
 
-// The headers have long been sent, so the picture's own line of JSON has them.
-Result<> write_with_notices(std::string_view line, std::vector<std::string> notices,
+// The headers have long been sent, so a picture's or an event's own line of JSON has them.
+Result<> write_with_notices(std::string_view lines, std::vector<std::string> notices,
                             Response& response) {
   std::erase(notices, "");
-  if (notices.empty()) return response.write(line);
+  if (notices.empty()) return response.write(lines);
   std::string list = json_line(nlohmann::json(notices));
   list.pop_back();
+  const std::size_t end = lines.rfind('}', lines.find('\n'));
   return response.write(
-      fmt::format("{}, \"notices\": {}}}\n", line.substr(0, line.rfind('}')), list));
+      fmt::format(R"({}, "notices": {}{})", lines.substr(0, end), list, lines.substr(end)));
 }
 
 }  // namespace
@@ -78,12 +80,27 @@ Result<> serve_followed_events(Call& call, const std::vector<std::string>& condi
     return fail(ErrorCode::usage, "only the final view can be followed");
   EventStream stream(*read.reader, instants.empty() ? wall_now() : read.instants[0], conditions,
                      read.options);
+  // The headers are those of the events that are past already.
+  if (const Result<Instant> stable = stream.stable(); stable && *stable > stream.position()) {
+    const Read past{read.reader, read.options, {stream.position(), *stable}};
+    std::ignore = add_span_headers(past, call.response, conditions);
+  }
+  EventNotices notices(*read.reader, stream.position(), conditions, read.options);
+  std::vector<std::string> unsaid;
+  const auto note_through = [&](Instant at) {
+    if (read.notation != Notation::json) return;
+    for (std::string& news : notices.news_through(at)) {
+      if (std::ranges::count(unsaid, news) == 0) unsaid.push_back(std::move(news));
+    }
+  };
   EventPrinter printer(read.notation);
   while (!call.response.client_has_gone()) {
     TRY(follow_events(*read.reader, stream, [&](std::span<const Event> events) -> Result<> {
+      note_through(events.back().stamp);
       printer.add(events);
-      return call.response.write(printer.take());
+      return write_with_notices(printer.take(), std::exchange(unsaid, {}), call.response);
     }));
+    note_through(stream.position());
     TRY(call.response.flush());
   }
   return {};

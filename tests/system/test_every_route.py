@@ -140,7 +140,7 @@ def test_each_gives_the_same_rows_or_refuses(awkward: Awkward, tmp_path: Path) -
     for name, route in routes_of(awkward, tmp_path).items():
         assert sorted(route()) == awkward.cells, name
 
-    matrix = store.matrix(*awkward.span, CHANNELS, 50, classes=CLASSES)
+    matrix = store.matrix(*awkward.span, "[chk]*", 50, classes=CLASSES)
     columns = dict(zip(matrix.sensors, matrix.values.T.tolist()))
     assert columns["skewed"] == list(range(50, 99))
     assert [each for each in columns["pmu"] if not math.isnan(each)] == [
@@ -223,7 +223,7 @@ def test_each_gives_the_same_notices(awkward: Awkward, capfd: pytest.CaptureFixt
            *(functools.partial(of_command, read) for read in ("range", "summary", "events")),
            *(functools.partial(of_page, read) for read in ("range", "summary", "events")),
            lambda: warned_by(lambda: store.range(t0, t1, **NAMED).load()),
-           lambda: warned_by(lambda: store.matrix(t0, t1, CHANNELS, 50, classes=CLASSES)))
+           lambda: warned_by(lambda: store.matrix(t0, t1, "[chk]*", 50, classes=CLASSES)))
 
     of_picture = {"had gaps": 1}
     watch = "watch", "--rate", 50, "--from", f"@{awkward.end - 50 * MS}", "--count", 2

@@ -15,7 +15,7 @@ from test_publish import publishing
 from test_publish_meaning import (ABSENT, NOON, Changing, Estimator, idcodes, load, refusal,
                                   replayed)
 from test_substation import STATES, bus
-from usage import picture, rows
+from usage import MS, picture, record, rows, write
 
 __all__ = ["bus"]
 
@@ -49,6 +49,30 @@ def test_a_corrected_angle_is_sent_in_its_phasor(trio: Cluster) -> None:
     trio("sensors", "bay", "--dataset", "bay", "--angle", "V.angle=deg")
     _, [part] = replayed(trio, "--nominal-hz", 50, "--current-names")
     assert part.phasors == pytest.approx([230, math.pi / 2])
+
+
+def test_a_record_just_after_a_frame_needs_no_other_sensors_channels(trio: Cluster) -> None:
+    trio("dataset", "create", "bay", "--archive")
+    trio("sensors", "meter", "--dataset", "bay", "--add", "mw", "--rate", RATE)
+    first = NOON * 10**9
+    write(trio, *({"sensor": "meter", "time": f"@{first + n * 20 * MS}", "values": {"mw": n}}
+                  for n in range(3)),
+          *(record("breaker", n, time=f"@{first + n * 20_500_000}") for n in range(2)),
+          args=("--dataset", "bay"))
+    trio("dataset", "finish", "bay")
+    with publishing(trio, "--rate", RATE, "--dataset", "bay", "--nominal-hz", 50,
+                    "--channels", "mw", "--channels", "v") as address:
+        assert [[part.analogs[0] for part in parts] for parts in Estimator(address).parts()] == [
+            [0, 0], [1, 0], [2, 1]]
+
+
+def test_a_class_selects_its_sensors(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--class", "remote", "--lateness", "100ms")
+    write(trio, record("near"))
+    write(trio, record("far"), args=("--class", "remote"))
+    assert list(idcodes(trio, "--class", "remote")) == ["far"]
+    trio("dataset", "set", "live", "--read-classes", "default")
+    assert list(idcodes(trio)) == ["near"]
 
 
 def test_no_nominal_frequency_is_made_up(trio: Cluster) -> None:

@@ -1,5 +1,6 @@
 """Whoever reads values that may have the wrong scale is told so."""
 
+import json
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -140,3 +141,18 @@ def test_a_doubt_outlasts_an_outage_and_restarts(trio: Cluster, quiet: Quiet) ->
         gateway.stop()
     assert sensors(trio)["North"]["tags"]["bay"] == "7"
     assert NOTICE in trio("range", f"@{wrong - PERIOD_NS}", f"@{wrong}", "--with-late").stderr
+
+
+def test_streams_of_events_and_bundles_give_it_too(trio: Cluster, quiet: Quiet,
+                                                   tmp_path: Path) -> None:
+    wrong, sound = misread_and_sound(trio, quiet)
+    t0, t1, site = f"@{wrong - PERIOD_NS}", f"@{sound}", Site(trio)
+    command = trio.spawn("events", t0, "--follow", "--where", "frequency > 0")
+    assert command.stderr and NOTICE in command.stderr.readline()
+    with site.open(f"/v1/events?follow=true&t0={t0}&where=frequency%3E0") as followed:
+        assert followed.headers[HEADER] == "1"
+    assert NOTICE in site.get("watch", 200, rate=50, count=1, **{"from": t0}).decode()
+
+    trio("export", t0, t1, "--bundle", tmp_path / "b")
+    assert json.loads((tmp_path / "b/bundle.json").read_text())["in_doubt"] == ["North"]
+    assert NOTICE in trio("verify", "--bundle", tmp_path / "b").stderr

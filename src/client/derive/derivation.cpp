@@ -217,6 +217,11 @@ Result<> Deriver::add(const Records& page, bool is_last, Records& out) {
   return {};
 }
 
+Result<> Deriver::learn(const Records& latest) {
+  for (std::size_t row = 0; row < latest.size(); ++row) TRY(follow_references(latest[row]));
+  return {};
+}
+
 Result<> Deriver::add_rows(const Records& page, std::size_t first, std::size_t end, Records& out) {
   const auto is_of_a_leap = [](std::uint32_t flags) { return (flags & flag::leap_second) != 0; };
   if (!referred_.empty() &&

@@ -81,6 +81,9 @@ class Deriver {
   // Appends to `out`. The last stamp's records wait for the next page, unless this is the last.
   Result<> add(const Records& page, bool is_last, Records& out);
 
+  // Takes the latest records of the sensors that are referred to, in the order of their stamps.
+  Result<> learn(const Records& latest);
+
  private:
   struct Track {
     const Derivation::Plan* plan = nullptr;

@@ -7,6 +7,7 @@
 
 #include "base/version.h"
 #include "devices/publish/timing.h"
+#include "reader/choice.h"
 #include "runtime/clock.h"
 #include "runtime/monitoring/log.h"
 #include "text/time_text.h"
@@ -38,7 +39,7 @@ std::optional<Instant> ClientSession::run(std::stop_token stop) {
              {"why", served ? "" : served.error().message},
              {"resume_from", acknowledged_through_ ? format_instant(*acknowledged_through_) : ""}});
   // Otherwise the host could never be served again.
-  if (!served && served.error().code == ErrorCode::expired) return std::nullopt;
+  if (reads::is_gone(served)) return std::nullopt;
   return acknowledged_through_;
 }
 

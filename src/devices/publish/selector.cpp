@@ -4,6 +4,7 @@
 
 #include "base/fail.h"
 #include "base/host.h"
+#include "client/read_options.h"
 #include "devices/config_mark.h"
 
 namespace freezeframe::devices {
@@ -115,10 +116,7 @@ std::vector<std::string> shortfalls_of(const Station& station, const Dataset& da
 }  // namespace
 
 ReadOptions Selector::options_for(std::vector<SensorId> sensors) const {
-  ReadOptions options = publication_.options;
-  options.sensors = std::move(sensors);
-  options.filter = {};
-  return options;
+  return reads::narrowed_to(std::move(sensors), publication_.options);
 }
 
 std::vector<PmuIdentity> Selector::identities_in(const Dataset& dataset) const {
@@ -232,7 +230,9 @@ void Selector::choose_source(Station& station, std::optional<Instant> from, cons
 }
 
 Result<Selection> Selector::select_now(std::optional<Instant> from) {
-  const CatalogView all = TRY(reader_.catalog_now({.channels = publication_.options.channels}));
+  const ReadOptions& options = publication_.options;
+  const CatalogView all =
+      TRY(reader_.catalog_now({.channels = options.channels, .classes = options.classes}));
   const Dataset& dataset = *all.dataset;
   std::vector<Station> stations = TRY(match_stations(all));
   // A client that connects in a stall is served all the same, from what is known.
