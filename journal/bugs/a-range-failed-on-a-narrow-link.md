@@ -17,4 +17,4 @@ That range now takes 3.7 s, where plain TCP needs 3.1 s, and 38 to 42 MB cross t
 
 **Cost.** One more round trip for a range whose first block has over 1 MiB. Older nodes ignore reminders, and send again as before. A large live picture may still be sent by two replicas.
 
-**Tests.** `PageOnItsWay.*`, `InflowMeter.*`, `ReadServiceTest.AReminderOfALongAnswerBringsOnlyAReceipt`, `test_a_range_crosses_a_narrow_link_about_once`.
+**Tests.** `PageOnItsWay.*`, `InflowMeter.*`, `ReadServiceTest.AReminderOfALongAnswerBringsOnlyAReceipt`, `test_no_replica_sends_a_range_twice_over_a_narrow_link`.

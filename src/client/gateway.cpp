@@ -17,6 +17,7 @@
 #include "directory/scope.h"
 #include "runtime/clock.h"
 #include "runtime/monitoring/log.h"
+#include "runtime/threads.h"
 #include "stream/opening.h"
 #include "text/time_text.h"
 
@@ -158,7 +159,7 @@ class Gateway::Impl {
       TRY(hire_carriers(former));
       TRY(thread_.call([&](Core& core, Now now) { return core.adopt(former, now); }));
     }
-    liaison_ = std::thread([this] { keep_in_touch(); });
+    liaison_ = TRY(start_thread([this] { keep_in_touch(); }));
     return {};
   }
 
@@ -235,7 +236,10 @@ class Gateway::Impl {
       if (status.groups_writing + status.groups_standing_by < status.groups) return std::nullopt;
       return Result<>{};
     };
-    auto ready = std::async(std::launch::async, [&] { return thread_.wait_for(is_ready); });
+    std::promise<Result<>> outcome;
+    std::future<Result<>> ready = outcome.get_future();
+    const std::jthread waiter =
+        TRY(start_thread([&] { outcome.set_value(thread_.wait_for(is_ready)); }));
     while (ready.wait_for(wake_every) != std::future_status::ready) thread_.call(wake);
     return ready.get();
   }
@@ -462,7 +466,7 @@ class Gateway::Impl {
   std::set<SensorId> needed_;  // By the core, which does not hold them.
   std::once_flag joined_;
   gateway::CoreThread thread_;
-  std::thread liaison_;
+  std::jthread liaison_;
 };
 
 Result<std::unique_ptr<Gateway>> Gateway::open(const std::string& cluster_file,

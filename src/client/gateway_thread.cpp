@@ -109,7 +109,7 @@ Result<> CoreThread::start(const std::string& metrics_address) {
   if (heir_) heir_->prepare(core_);
   loop_->start(carriers_);
   follow_disk();
-  if (heir_) heir_->start();
+  if (heir_) TRY(heir_->start());
   started_ = true;
   return {};
 }

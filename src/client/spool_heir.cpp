@@ -4,6 +4,7 @@
 
 #include "client/timing.h"
 #include "runtime/clock.h"
+#include "runtime/threads.h"
 
 namespace freezeframe::gateway {
 
@@ -12,15 +13,16 @@ void SpoolHeir::prepare(Core& core) {
   review_wait(core, !others.in_use.empty() || !others.ended.empty(), steady_now());
 }
 
-void SpoolHeir::start() {
-  thread_ = std::jthread([this](const std::stop_token& stop) {
+Result<> SpoolHeir::start() {
+  thread_ = TRY(start_thread([this](const std::stop_token& stop) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any rest;
     while (!rest.wait_for(lock, stop, timing::look_for_spools_every,
                           [&] { return stop.stop_requested(); }))
       look();
-  });
+  }));
+  return {};
 }
 
 void SpoolHeir::look() {

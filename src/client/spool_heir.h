@@ -26,7 +26,7 @@ class SpoolHeir {
 
   // Call the first before the gateway's thread starts, and the second after.
   void prepare(Core& core);
-  void start();
+  Result<> start();
 
  private:
   void look();

@@ -72,7 +72,12 @@ struct GroupState {
       // P12. Late records fill only half, so that no backlog of them builds up and holds the seal.
       // P10. One that an outage has left does, while the caller hands on what it has kept.
       const bool passes_late = !late.empty() && (backlog.empty() || !had_recent);
-      return bytes >= (passes_late ? 2 : 1) * script_bytes_max || drafts.any_shelved();
+      // P12. On a narrow link, far less than that is as long a wait.
+      const bool fills_link =
+          late.empty() && stream.writer() != nullptr &&
+          bytes >= std::max(2 * stream.writer()->window().bytes(), script_bytes_max / 8);
+      return fills_link || bytes >= (passes_late ? 2 : 1) * script_bytes_max ||
+             drafts.any_shelved();
     }
     return !backlog.empty() && stream.writer() != nullptr &&
            stream.writer()->window().waiting_bytes() > window_bytes_of(context) / 2;

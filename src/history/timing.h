@@ -51,8 +51,9 @@ constexpr Duration room_pause = 2 * slow_tick;
 constexpr Duration pin_time = 1s;
 constexpr Duration offer_life = pin_time / 2;
 
-// A long base also has to be made ready here, and decoded and saved by the peer: 50 MB a second.
-constexpr Duration pin_time_per_byte = 20ns;
+// A long base also has to be made ready here, and decoded and saved by the peer. If the base
+// moved meanwhile, all that would be done again. So this allows for a machine that is very busy.
+constexpr Duration pin_time_per_byte = 100ns;
 
 // An offer that nobody has asked for in this time gives its memory back.
 constexpr Duration offer_kept_for = 10s;

@@ -24,6 +24,13 @@ bool is_of_final_view(const Query& query) {
   return !revision_of(query) && !std::holds_alternative<LateQuery>(query);
 }
 
+// A page may have megabytes, and a second request for it cannot be taken back.
+Duration least_hedge_delay_for(const Query& query) {
+  const auto* range = std::get_if<RangeQuery>(&query);
+  if (range == nullptr || range->is_of_a_feed || range->run_bytes_max == 0) return 0ns;
+  return range->after ? timing::hedge_delay_max : timing::backoff_min;
+}
+
 }  // namespace
 
 GroupRead::GroupRead(ReadId id, Question question, const ReadTerms& terms, GroupLink& link,
@@ -516,7 +523,9 @@ int GroupRead::promise_of(const Leg& leg, Now now) {
   if (leg.state == Leg::State::parked) return promise_needed / 2;
   if (leg.state == Leg::State::working) return promise_needed;
   if (leg.silent_since == never) return 0;
-  const Duration delay = terms_.first_choice ? timing::hedge_delay_max : link_.hedge_delay();
+  const Duration delay =
+      terms_.first_choice ? timing::hedge_delay_max
+                          : std::max(link_.hedge_delay(), least_hedge_delay_for(question_.query));
   const bool overdue = reached(leg.silent_since + delay + leeway_, now) && !is_arriving(leg, now);
   hedged_ |= overdue;
   return overdue ? 0 : promise_needed;

@@ -126,7 +126,7 @@ constexpr Duration working_alone_max = 2 * backoff_max;
 constexpr Duration stalled_after = 10s;
 
 // With no other replica to compare it with, a page that will take longer is asked of a second.
-constexpr Duration lone_page_takes_max = 2s;
+constexpr Duration lone_page_takes_max = 5s;
 
 // While others fill a link, one connection may carry nothing for this long, as TCP backs off.
 constexpr Duration crowded_out_max = 2s;

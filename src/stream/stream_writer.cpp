@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/sensor_search.h"
 #include "stream/opening.h"
 #include "stream/timing.h"
 #include "wire/message.h"
@@ -16,8 +17,15 @@ namespace {
 constexpr StreamId no_such_stream{std::numeric_limits<std::underlying_type_t<StreamId>>::max()};
 
 void sort_unique(std::vector<SensorId>& sensors) {
-  std::ranges::sort(sensors);
+  if (!std::ranges::is_sorted(sensors)) std::ranges::sort(sensors);
   sensors.erase(std::unique(sensors.begin(), sensors.end()), sensors.end());
+}
+
+std::size_t sensors_listed_in(const Config& config) {
+  std::size_t sensors = 0;
+  for (const Stream& stream : config.streams) sensors += stream.claims.size();
+  for (const Absence& absence : config.absences) sensors += absence.sensors.size();
+  return sensors;
 }
 
 }  // namespace
@@ -108,8 +116,11 @@ bool StreamWriter::idles() const {
 
 Duration StreamWriter::request_period() const {
   if (idles()) return std::max<Duration>(open_.grace / timing::polls_per_grace, 1ms);
-  return open_.side && config_ && !config_->has_side_streams() ? timing::upgrade_asked_every
-                                                               : timing::ask_every;
+  if (open_.side && config_ && !config_->has_side_streams()) return timing::upgrade_asked_every;
+  // Each request lists all that is wanted, and each answer all that is claimed.
+  const std::size_t listed = wanted_.size() + (config_ ? sensors_listed_in(*config_) : 0);
+  return std::max(timing::ask_every,
+                  static_cast<std::int64_t>(listed) * timing::ask_every_per_sensor);
 }
 
 Poll StreamWriter::poll() const {
@@ -461,10 +472,13 @@ void StreamWriter::give_back_body(std::uint64_t number, SharedBytes body) {
 }
 
 void StreamWriter::claim(std::span<const SensorId> sensors) {
-  for (const SensorId sensor : sensors) {
-    if (!holds(sensor)) wanted_.push_back(sensor);
-  }
-  sort_unique(wanted_);
+  std::vector<SensorId> added;
+  std::ranges::copy_if(sensors, std::back_inserter(added), [&](SensorId sensor) {
+    return !holds(sensor) && !is_among(wanted_, sensor);
+  });
+  sort_unique(added);
+  const auto first_added = wanted_.insert(wanted_.end(), added.begin(), added.end());
+  std::inplace_merge(wanted_.begin(), first_added, wanted_.end());
   witnesses_.clear();
   ask_at_ = long_ago;
 }

@@ -8,6 +8,7 @@ namespace freezeframe::timing {
 // Requests are repeated, and replicas polled, only if something was lost or a replica is down, so
 // these need not be tight. They must stay well under the shortest grace.
 constexpr Duration ask_every = 20ms;
+constexpr Duration ask_every_per_sensor = 400ns;
 constexpr Duration poll_after = 15ms;
 constexpr Duration poll_after_per_stream = 80us;
 

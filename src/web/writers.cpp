@@ -52,8 +52,12 @@ Writers::Opening Writers::find_or_open(const std::string& dataset) {
   Opening& opening = by_dataset_[dataset];
   if (opening) return opening;
   const auto open = [this, dataset]() -> Opened {
-    return std::make_shared<PointWriter>(
-        TRY(SharedGateway::open(cluster_file_, options_for(dataset))));
+    try {
+      return std::make_shared<PointWriter>(
+          TRY(SharedGateway::open(cluster_file_, options_for(dataset))));
+    } catch (const std::exception& error) {  // The future would keep it, and never be forgotten.
+      return fail(ErrorCode::unavailable, "{}", error.what());
+    }
   };
   return opening =
              std::make_shared<std::shared_future<Opened>>(std::async(std::launch::deferred, open));

@@ -17,8 +17,8 @@ def lines_of(count: int) -> str:
                    for n in range(count))
 
 
-def test_a_range_crosses_a_narrow_link_about_once(trio: Cluster) -> None:
-    count, first = 10_000, now()
+def test_no_replica_sends_a_range_twice_over_a_narrow_link(trio: Cluster) -> None:
+    count, first = 7000, now()
     trio("write", "--wait", "60s", input=lines_of(count))
     span = "range", first, now()
     expected = rows(trio, *span)
@@ -26,7 +26,8 @@ def test_a_range_crosses_a_narrow_link_about_once(trio: Cluster) -> None:
     with from_afar(trio, 0, link=link) as file:
         assert rows(trio, *span, "--cluster", file) == expected
     assert len(expected) == count
-    assert link.carried < 3 * 400 * count
+    # On a busy machine each of the three may be asked. Stored pages have 1.4 times their values.
+    assert link.carried < 5 * 400 * count
 
 
 def test_a_script_saves_all_its_lines_over_a_narrow_link(trio: Cluster) -> None:

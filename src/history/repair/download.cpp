@@ -10,7 +10,10 @@ std::optional<Duration> Download::on_chunk(Peer from, const FileChunk& chunk, No
     return {};
   }
   if (chunk.rising) {
-    if (waits_++ < timing::waits_for_a_base_max) unanswered_ = 0;
+    const Duration for_its_size =
+        static_cast<std::int64_t>(std::min(chunk.file_size, size_max_)) * timing::pin_time_per_byte;
+    if (waits_++ < timing::waits_for_a_base_max + for_its_size / timing::retry_download_after)
+      unanswered_ = 0;
     return {};
   }
   if (chunk.bytes.empty() || chunk.file_size > size_max_ ||

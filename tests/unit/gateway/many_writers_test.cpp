@@ -1,6 +1,7 @@
 // A group with a gateway in each of a dozen substations.
 #include <gtest/gtest.h>
 
+#include "gateway/live/index_list.h"
 #include "support/expected_to_fail.h"
 #include "unit/gateway/rig.h"
 
@@ -192,6 +193,19 @@ TEST_F(ManyWriters, BystandersLearnOfATermWithinAQuarterOfTheirGrace) {
   report(8);
   EXPECT_EQ(streams, 2 * (fleet.size() + 1));
   expect_all_saved();
+}
+
+TEST(IndexList, HasEachIndexOnceHoweverItIsTakenOut) {
+  IndexList list;
+  const auto all = [&] { return std::vector(list.all().begin(), list.all().end()); };
+  for (const std::uint32_t index : {5, 1, 5, 9, 3, 7}) list.add(index);
+  for (const std::uint32_t index : {1, 1, 100}) list.remove(index);
+  EXPECT_EQ(all(), (std::vector<std::uint32_t>{5, 7, 9, 3}));
+  list.remove_if([](std::uint32_t index) { return index == 7; });
+  list.remove(3);
+  list.add(7);
+  list.remove(5);
+  EXPECT_EQ(all(), (std::vector<std::uint32_t>{7, 9}));
 }
 
 }  // namespace

@@ -26,7 +26,10 @@ class Resending : public testing::Test, public Network {
     const auto& body = std::get<GroupMessage>(message.body);
     if (const auto* append = std::get_if<Append>(&body)) batches.push_back(append->batch.number);
     if (const auto* append = std::get_if<Append>(&body)) ack_times = append->ack_times;
-    if (const auto* poll = std::get_if<Poll>(&body)) last_poll = *poll;
+    opens += std::holds_alternative<Open>(body) ? 1 : 0;
+    // A replica answers no idle poll with a Lacking.
+    if (const auto* poll = std::get_if<Poll>(&body); poll != nullptr && !poll->idle)
+      last_poll = *poll;
   }
 
   void run_for(Duration span, const std::function<GroupMessage()>& answer) {
@@ -41,10 +44,20 @@ class Resending : public testing::Test, public Network {
   const Nodes roster{replica, NodeId{1}, NodeId{2}};
   std::vector<std::uint64_t> batches;
   Poll last_poll;
+  int opens = 0;
   AckTimes ack_times;
   Now now{Instant{1'800'000'000s}, Uptime(1h)};
   StreamWriter writer{*this, {.roster = roster}};
 };
+
+// Each would take longer to send, and to answer, than the usual time between two.
+TEST_F(Resending, AVeryLongClaimGoesAgainSeldom) {
+  std::vector<SensorId> sensors;
+  for (std::uint32_t id = 0; id < 1'000'000; ++id) sensors.push_back(SensorId{id});
+  writer.claim(sensors);
+  run_for(1s, no_progress);
+  EXPECT_EQ(opens, 3);
+}
 
 // As a replica does that is behind a queue.
 TEST_F(Resending, NothingGoesAgainToAReplicaThatOnlyMakesNoProgress) {
