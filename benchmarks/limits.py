@@ -44,8 +44,9 @@ def report(name: str, megabits: int, useful: int, seconds: float, sent: int) -> 
 
 
 def measure(program: str, far: list[str]) -> None:
+    ends: dict[str, list[str]] = {"near": [], "far": far}
     for megabits in 10, 100:
-        for device, where in ("near", []), ("far", far):
+        for device, where in ends.items():
             shell(f"tc qdisc replace dev {device} root tbf rate {megabits}mbit burst 32k "
                   "latency 50ms", *where)
         count, first = 1200 * megabits, f"@{time.time_ns()}"
