@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from types import TracebackType
 from typing import Any, Union
@@ -15,6 +16,7 @@ from .channels import Channel, channel_of, counts_channel_of, dtype_of, pack
 from .errors import Invalid, Rejected
 from .forks import OfThisProcess
 from .instants import Instant, each_to_nanos, to_nanos
+from .notices import DataWarning
 from .reads import Picture
 from .table import Array
 
@@ -92,6 +94,8 @@ class Writer:
         self._version = 0
         self._current: set[str] = set()
         self._closed = False
+        for sentence in self._native.unsent(spool) if spool else ():
+            warnings.warn(sentence, DataWarning, stacklevel=3)
 
     @property
     def _native(self) -> _native.Writer:

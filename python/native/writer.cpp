@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "binding.h"
+#include "client/gateway_spool.h"
 #include "plain_values.h"
 #include "write/shared_gateway.h"
 
@@ -53,6 +54,19 @@ class Writer {
     const auto span = gateway_->status().lost_span;
     if (!span) return std::nullopt;
     return std::pair(span->from.time_since_epoch().count(), span->to.time_since_epoch().count());
+  }
+
+  // A sentence for each part of the spool that no writer is sending.
+  std::vector<std::string> unsent(const std::string& spool) const {
+    std::vector<std::string> sentences;
+    std::ranges::transform(gateway::unused_spools(spool), std::back_inserter(sentences),
+                           gateway::describe_unused_spool);
+    if (const std::uint64_t count = gateway_->status().unsent; count > 0) {
+      sentences.push_back(spool + " holds " + std::to_string(count) +
+                          " records of an earlier dataset of this name, which are not sent: see "
+                          "`freezeframe status`");
+    }
+    return sentences;
   }
 
   std::shared_ptr<Dataset> dataset() const {
@@ -255,6 +269,7 @@ void bind_writer(py::module_& module) {
       .def(py::init<const std::string&, const std::string&, const std::string&, const std::string&,
                     const std::string&>())
       .def("lost_span", &Writer::lost_span)
+      .def("unsent", &Writer::unsent)
       .def("dataset", &Writer::dataset)
       .def("catalog_version", &Writer::catalog_version)
       .def("fetch_catalog", &Writer::fetch_catalog)

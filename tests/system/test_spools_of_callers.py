@@ -186,6 +186,8 @@ def test_a_spool_of_another_cluster_is_named(make_cluster: Callable[..., Cluster
     site.process.terminate()
     assert folder in site.process.communicate(timeout=PATIENCE_S)[1]
     assert folder in trio("write", "--slot", "job", "--spool", spool).stderr
+    with pytest.warns(ff.DataWarning, match="no gateway is sending"):
+        ff.connect(trio.file).writer(slot="study", spool=spool).close()
 
 
 def test_a_server_takes_no_write_until_it_has_stored_its_slot(trio: Cluster,

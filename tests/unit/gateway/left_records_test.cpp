@@ -197,6 +197,7 @@ TEST_F(LeftRecords, OfAHealthyGroupLeaveTheSpoolBesideAStuckOne) {
   rig.pause_group(0, true);
   rig.pause_group(1, true);
   send(first, stuck, 1);
+  rig.run_for(300ms);
   send(first, breaker, 2);
   first.stop();
   ASSERT_GT(files_of(0), 0U);
