@@ -12,4 +12,4 @@
 
 **Cost.** One more small message for each poll, while the disks are full.
 
-**Test.** The story `full-disks-do-not-silence-a-waiting-writer`.
+**Test.** `ScriptBesideFullDisks`. It needs the nodes to die one after another. A story of the same faults passed without the fix, and was dropped.

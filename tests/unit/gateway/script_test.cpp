@@ -449,5 +449,37 @@ TEST(ShortScript, CarriesOutAMoveBeforeItEnds) {
   EXPECT_EQ(rig.stored(1).size(), 1U);
 }
 
+// Its window is full by then, and it offers the refused batch less often than once in its grace.
+TEST(ScriptBesideFullDisks, HasNoRecordLateThoughItsNodesRestartOnThem) {
+  Rig rig({.lateness = 2s});
+  rig.on_demand = true;
+  rig.run_for(2s);
+  const SensorId sensor = rig.add_sensor(0);
+  Station& script = rig.add_gateway({sensor}, {.unawaited_period = 25ms});
+  std::uint64_t seq = 0;
+  const auto write_for = [&](Duration span) {
+    for (const Instant end = rig.now() + span; rig.now() < end; rig.run_for(10ms))
+      script.send({sensor, ++seq, rig.now()});
+  };
+  write_for(200ms);
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    rig.node(id).machine.reset();
+    rig.node(id).workers.clear();
+    write_for(150ms);
+  }
+  write_for(4s);
+  for (std::uint32_t id = 0; id < 3; ++id) {
+    Seat& seat = rig.node(id);
+    seat.disk.set_capacity(seat.disk.used_bytes() + 20'000'000);
+    seat.machine =
+        *Node::open(NodeId{id}, seat, seat.disk, seat.workers, id + 11, {id}, seat.now(), {});
+    seat.due = long_ago;
+  }
+  write_for(3s);
+  for (std::uint32_t id = 0; id < 3; ++id) rig.node(id).disk.set_capacity(std::uint64_t{1} << 40);
+  rig.run_until([&] { return script.answers.size() == seq; });
+  EXPECT_EQ(script.count(Verdict::saved), seq);
+}
+
 }  // namespace
 }  // namespace freezeframe::gateway
