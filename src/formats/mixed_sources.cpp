@@ -106,6 +106,7 @@ bool is_a_remark(std::string_view name) {
 const Channel* find_point_channel(const Recording& recording, bool has_one_source) {
   const std::vector<Channel>& channels = recording.sensor.channels;
   std::vector<std::string> names;
+  names.reserve(channels.size());
   for (const Channel& channel : channels) names.push_back(plain_name(channel.name));
   const bool has_any_value = std::ranges::any_of(names, is_any_value);
   // Beside the column of names, that leaves one of values.
