@@ -10,7 +10,7 @@ A trigger kept a fault's records and told nobody. Routing, silences, escalation 
 | The directory logs each notice, and its writer posts them | Each notice would stay in the directory's log for good, and none would go out while the directory has no writer. |
 | Each of the three watchers posts every notice | Chosen, and the only one built. Alertmanager is made to merge the copies of redundant senders. |
 
-The notices are a function of the final records, so the three agree. The trigger's logged progress already held the retention back. It now also means that some node has posted all before it, so an outage of Alertmanager needs no queue: the watcher stands still, and the records are the queue.
+The notices are a function of the final records, so the three agree. The trigger's logged progress already held the retention back. It now also means that some node has posted all before it, so an outage of Alertmanager needs no queue: the watcher stands still, and the records are the queue. That filled the disks, and [an outbox](bugs/alarms-went-by-one-nodes-view.md) has taken its place.
 
 A node that comes back must not replay old notices, since Alertmanager would take an old clearing for the end of a newer alarm. Dropping them all is wrong too: the node may have repeated a raising after the others' clearing. So it posts nothing until it has reached the logged progress, and then each sensor's last notice.
 

@@ -221,6 +221,15 @@ struct MissedSpan {
   Cause cause = Cause::expired;
 };
 
+struct Firing {
+  SensorId sensor{};
+  std::string channel;  // This and the next two are as in an `Event`.
+  Instant stamp;
+  double value = 0;
+  std::uint32_t trigger = 0;
+  std::uint32_t hold = 0;
+};
+
 // A rule by which the cluster holds the span around each time that a condition begins.
 struct Trigger {
   std::string name;
@@ -235,15 +244,9 @@ struct Trigger {
   Duration looks_back{};             // What its condition needs before a record.
   std::vector<MissedSpan> missed;    // Oldest first.
   bool with_late = false;            // It also checks the late records, as they are logged.
-};
-
-struct Firing {
-  SensorId sensor{};
-  std::string channel;  // This and the next two are as in an `Event`.
-  Instant stamp;
-  double value = 0;
-  std::uint32_t trigger = 0;
-  std::uint32_t hold = 0;
+  // An alarm's raisings that had not cleared at that instant, for a node that is new to it.
+  std::vector<Firing> raised;
+  Instant raised_at = beginning_of_time;
 };
 
 // The dataset that another was restored from, and whose objects that one still reads.

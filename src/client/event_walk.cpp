@@ -164,7 +164,7 @@ Result<> EventWalk::take_choice(const ChoicePtr& choice, Instant to) {
 // Most changes of the catalogue, such as a new hold, leave the finder as it is.
 bool EventWalk::has_same_sensors(const Choice& other) const {
   const auto facts = [](const Sensor& sensor) {
-    return std::tie(sensor.name, sensor.timing, sensor.installation, sensor.tags);
+    return std::tie(sensor.name, sensor.timing, sensor.installation, sensor.tags, sensor.retired);
   };
   const auto is_same = [&](SensorId id) {
     return facts(*other.dataset->find(id)) == facts(*choice_->dataset->find(id));

@@ -120,7 +120,7 @@ void note_missed(MissedSpan span, Trigger& trigger) {
 
 Result<Edits> progress_edits(DatasetHead head, std::span<const NoteFirings::Progress> progress) {
   bool is_news = false;
-  for (const auto& [id, through, looks_back, missed] : progress) {
+  for (const auto& [id, through, looks_back, missed, raised] : progress) {
     const auto trigger = std::ranges::find(head.triggers, id, &Trigger::id);
     if (trigger == head.triggers.end() || through <= trigger->noted_through) continue;
     if (through >= end_of_time) return fail(ErrorCode::invalid, "a trigger's progress has no end");
@@ -136,6 +136,16 @@ Result<Edits> progress_edits(DatasetHead head, std::span<const NoteFirings::Prog
                    MissedSpan::Cause::given_up},
                   *trigger);
     std::ranges::sort(trigger->missed, {}, &MissedSpan::after);
+    if (raised) {
+      std::size_t bytes = 0;
+      for (const Firing& each : *raised) {
+        bytes += size_in_the_log(each);
+        if (bytes > raised_bytes_max || each.stamp <= beginning_of_time || each.stamp > through)
+          return fail(ErrorCode::invalid, "an alarm's raisings are too many, or out of order");
+      }
+      trigger->raised = *raised;
+      trigger->raised_at = through;
+    }
     trigger->noted_through = through;
     trigger->looks_back = std::clamp(looks_back, Duration(), looks_back_max);
     is_news = true;
@@ -176,6 +186,8 @@ Result<Edits> trigger_edits(const Dataset& dataset, const AddTrigger& change) {
   added.id = ++head.triggers_made;
   added.looks_back = {};
   added.missed.clear();
+  added.raised.clear();
+  added.raised_at = beginning_of_time;
   return with_new_settings(std::move(head));
 }
 

@@ -5,6 +5,10 @@
 
 namespace freezeframe::directory {
 
+// Of one alarm's raisings, which are in each change of the dataset's settings. That is about 1,000.
+constexpr std::size_t raised_bytes_max = 40'000;
+inline std::size_t size_in_the_log(const Firing& raising) { return 32 + raising.channel.size(); }
+
 // A rule that chatters must not fill the disks or the catalogue. These bound the holds that one
 // trigger has at a time, and the firings that are logged for each.
 constexpr std::size_t trigger_holds_max = 100;

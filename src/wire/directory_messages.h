@@ -216,8 +216,9 @@ struct NoteFirings {
   struct Progress {
     std::uint32_t trigger = 0;
     Instant through;
-    Duration looks_back{};     // As in a Trigger.
-    std::vector<Hold> missed;  // The instants in (from, to] had expired.
+    Duration looks_back{};                      // As in a Trigger.
+    std::vector<Hold> missed;                   // The instants in (from, to] had expired.
+    std::optional<std::vector<Firing>> raised;  // As in a Trigger, at `through`.
   };
 
   std::string dataset;

@@ -1,5 +1,6 @@
 // Any text, as an alarm's stored rule, its URL or its saved state, is understood or refused.
 #include "base/check.h"
+#include "frontend/triggers/alarm_board.h"
 #include "frontend/triggers/alertmanagers.h"
 
 using namespace freezeframe;
@@ -12,6 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     CHECK(AlarmRule::in(rule->as_condition()) == rule, "a rule is stored as it is");
   if (const auto url = parse_alertmanager_url(text))
     CHECK(url->path.starts_with('/'), "a URL has a path");
+  const AlarmNotices owed = load_notices(text);
+  CHECK(load_notices(save_notices(owed)).size() == owed.size(), "notices are saved whole");
   AlarmBoard board({.where = "v > 5"});
   if (const std::optional<Instant> position = board.load(text)) {
     CHECK(AlarmBoard({}).load(board.save(*position)) == position, "what is saved can be loaded");

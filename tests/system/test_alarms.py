@@ -7,13 +7,15 @@ import json
 import shutil
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from typing import Any
 
 import pytest
 from harness import PATIENCE_S, Cluster, eventually
+from nodes import dead, paused
 from triggering import listed
-from usage import MS, Script, nanos, save
+from usage import MS, SECOND, Script, nanos, now, place, record, save, write
 
 ALERTMANAGER_PORT = 7393
 RECEIVER_PORT = 7394
@@ -28,6 +30,7 @@ class Receiver(http.server.ThreadingHTTPServer):
         self.refuses = False
         self.taken: list[Any] = []
         self.refused: list[Any] = []
+        self.asked = 0  # How often, for the alerts that it has. It says that it has none.
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -42,6 +45,14 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.send_header("Content-Length", "0")
             self.end_headers()
 
+    def do_GET(self) -> None:
+        self.server.asked += 1
+        with contextlib.suppress(OSError):
+            self.send_response(200)
+            self.send_header("Content-Length", "2")
+            self.end_headers()
+            self.wfile.write(b"[]")
+
     def log_message(self, format: str, *args: Any) -> None:
         pass
 
@@ -54,13 +65,18 @@ def receiver(trio: Cluster) -> Iterator[Receiver]:
         server.shutdown()
 
 
-def active_in(host: str) -> list[str] | None:
-    """The sensors of an Alertmanager's alerts, or None if it does not answer yet."""
+def alerts_in(host: str) -> list[Any] | None:
+    """Those of an Alertmanager, or None if it does not answer yet."""
     connection = http.client.HTTPConnection(host, ALERTMANAGER_PORT, timeout=PATIENCE_S)
     with contextlib.suppress(OSError), contextlib.closing(connection):
         connection.request("GET", "/api/v2/alerts")
-        return sorted(each["labels"]["sensor"] for each in json.load(connection.getresponse()))
+        return list(json.load(connection.getresponse()))
     return None
+
+
+def active_in(host: str) -> list[str] | None:
+    alerts = alerts_in(host)
+    return None if alerts is None else sorted(each["labels"]["sensor"] for each in alerts)
 
 
 @pytest.fixture
@@ -138,7 +154,7 @@ def test_notices_wait_through_an_outage_and_restarts(trio: Cluster, receiver: Re
     second = nanos(save(trio, "a", 8)) + 300 * MS
     receiver.refuses = False
     eventually(lambda: len(listed(trio)["firings"]) == 2, PATIENCE_S)
-    assert (first, first_end) in spans(receiver.taken)
+    eventually(lambda: (first, first_end) in spans(receiver.taken), PATIENCE_S)
 
     # Neither condition is met, so only what the nodes have kept says that it is still raised.
     save(trio, "a", 4)
@@ -151,6 +167,95 @@ def test_notices_wait_through_an_outage_and_restarts(trio: Cluster, receiver: Re
     assert [nanos(each["stamp"]) for each in trigger["firings"]] == [first, second]
     assert [trigger[key] for key in ("where", "for", "clear", "notify")] == [
         "abs(v) > 5", "300ms", "abs(v) < 3", [receiver.url]]
+
+
+def posted(receiver: Receiver) -> set[tuple[str, str]]:
+    """Each sensor with "raised" or "cleared"."""
+    return {(alert["labels"]["sensor"],
+             "raised" if nanos(alert["endsAt"]) > time.time_ns() + 60 * SECOND else "cleared")
+            for post in list(receiver.taken) for alert in post}
+
+
+def test_a_pagers_outage_stops_no_check_and_outlasts_a_drop(trio: Cluster,
+                                                            receiver: Receiver) -> None:
+    write(trio, record("a", 0), record("b", 0))
+    trio("trigger", "add", "high", "--where", "v > 5", "--notify", receiver.url, "--before", "0s",
+         "--after", "0s")
+    receiver.refuses = True
+    save(trio, "a", 9)
+    eventually(lambda: receiver.refused, PATIENCE_S)
+    save(trio, "b", 9)
+    eventually(lambda: len(listed(trio)["firings"]) == 2, PATIENCE_S)
+    trio("trigger", "drop", "high")
+    eventually(lambda: len(receiver.refused[-1]) == 4, PATIENCE_S)
+    receiver.refuses = False
+    eventually(lambda: len(posted(receiver)) == 4, PATIENCE_S)
+
+
+def test_a_node_that_hears_no_other_posts_no_raising(trio: Cluster, receiver: Receiver) -> None:
+    save(trio, "a", 9)
+    trio("trigger", "add", "high", "--where", "v > 5", "--notify", receiver.url)
+    eventually(lambda: posted(receiver), PATIENCE_S)
+    with paused(trio, 0, 1):
+        eventually(lambda: receiver.asked, PATIENCE_S)
+        receiver.taken.clear()
+        receiver.asked = 0
+        eventually(lambda: receiver.asked, PATIENCE_S)
+        assert receiver.taken == []
+
+
+def test_what_is_raised_is_renewed_with_no_directory(trio: Cluster, alertmanager: str) -> None:
+    def lease() -> int:
+        return max((nanos(alert["endsAt"].replace("Z", "000000Z"))
+                    for alert in alerts_in(trio.host) or []), default=0)
+
+    save(trio, "a", 9)
+    trio("trigger", "add", 'high "v"', "--where", "v > 5", "--notify", alertmanager)
+    eventually(lease, PATIENCE_S)
+    with dead(trio, 0, 1):
+        renewed = time.time_ns() + (15 * 60 + 3) * SECOND
+        eventually(lambda: lease() > renewed, PATIENCE_S)
+
+
+def test_a_node_with_no_file_knows_what_is_raised(trio: Cluster, receiver: Receiver) -> None:
+    write(trio, record("a", 0), record("b", 0))
+    trio("trigger", "add", "high", "--where", "v > 5", "--clear", "v < 3", "--notify", receiver.url)
+    raised = save(trio, "a", 9)
+    save(trio, "a", 4)
+    last = nanos(save(trio, "b", 9))
+    eventually(lambda: nanos(listed(trio)["noted_through"]) > last, PATIENCE_S)
+    trio.down()
+    files = list(trio.dir.rglob("trigger-*"))
+    assert files
+    for file in files:
+        file.unlink()
+    trio.up()
+    cleared = save(trio, "a", 0)
+    eventually(lambda: any((alert["startsAt"], alert["endsAt"]) == (raised, cleared)
+                           for post in list(receiver.taken) for alert in post), PATIENCE_S)
+
+
+def test_catching_up_goes_by_the_labels_of_each_instant(cluster: Cluster) -> None:
+    cluster("dataset", "set", "live", "--class", "bays", "--lateness", "10ms")
+    for name in "retired", "retagged":
+        cluster("sensors", name, "--add", "v", "--class", "bays", "--tag", f"role={name}")
+        save(cluster, name, 0)
+    place(cluster, "far", 1)
+    holds = "--where", "v > 5", "--before", "0s", "--after", "0s"
+    cluster("trigger", "add", "alarm", "--tag", "role=retired", "--for", "11s", *holds)
+    cluster("trigger", "add", "backlog", "--tag", "role=retagged", "--with-late", *holds)
+    of_bays = "--class", "bays", "--wait", "60s"
+    with dead(cluster, 3, 4, 5):
+        began = nanos(save(cluster, "retired", 9))
+        cluster("at", f"@{began + SECOND}", *of_bays)
+        assert write(cluster, record("retagged", 9, time=f"@{began}"))[0]["status"] == "late"
+        cluster("at", now(1), *of_bays)
+        cluster("sensors", "retagged", "--add", "v", "--tag", "role=spare")
+        cluster("at", f"@{began + 11 * SECOND}", *of_bays)
+        save(cluster, "retired", 0)
+        cluster("sensors", "retired", "--retire")
+    eventually(lambda: [len(each["firings"]) for each in cluster.json(
+        "trigger", "list", "--json")["triggers"]] == [1, 1], PATIENCE_S)
 
 
 def test_a_wrong_alarm_is_refused(trio: Cluster) -> None:

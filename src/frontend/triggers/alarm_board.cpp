@@ -1,26 +1,10 @@
 #include "frontend/triggers/alarm_board.h"
 
-#include <bit>
-
 #include "base/check.h"
+#include "directory/triggers.h"
 #include "text/json_line.h"
 
 namespace freezeframe::triggers {
-namespace {
-
-// These two throw if the saved text is damaged.
-std::int64_t saved_integer(const nlohmann::json& value) {
-  if (!value.is_number_integer()) throw std::range_error("not an integer");
-  return value.get<std::int64_t>();
-}
-
-Instant saved_instant(const nlohmann::json& value) {
-  const Instant instant{Duration(saved_integer(value))};
-  if (instant <= beginning_of_time || instant >= end_of_time) throw std::range_error("no instant");
-  return instant;
-}
-
-}  // namespace
 
 void AlarmBoard::take(const Event& event) {
   Change change{.is_of_clear = event.condition != rule_.where, .begins = event.begins};
@@ -132,18 +116,36 @@ AlarmNotices AlarmBoard::raised() const {
   return all;
 }
 
+std::vector<Firing> AlarmBoard::raised_for_the_log() const {
+  std::vector<Firing> listed;
+  std::size_t bytes = 0;
+  for (const bool has_ended : {true, false}) {
+    for (const auto& [sensor, state] : states_) {
+      if (!state.is_raised || state.met.empty() != has_ended) continue;
+      Firing raising{sensor, state.notice.channel, state.notice.raised, state.notice.value};
+      if ((bytes += directory::size_in_the_log(raising)) > directory::raised_bytes_max)
+        return listed;
+      listed.push_back(std::move(raising));
+    }
+  }
+  return listed;
+}
+
+void AlarmBoard::adopt(AlarmNotice raising) {
+  State& state = states_[raising.sensor];
+  if (state.due) timers_.erase({*std::exchange(state.due, std::nullopt), raising.sensor});
+  if (state.is_raised) return;
+  state.is_raised = true;
+  state.notice = std::move(raising);
+}
+
 std::string AlarmBoard::save(Instant position) const {
   nlohmann::json sensors = nlohmann::json::array();
   for (const auto& [sensor, state] : states_) {
     const AlarmNotice& notice = state.notice;
-    nlohmann::json saved{{"id", raw(sensor)},
-                         {"met", state.met},
-                         {"unclear", state.unclear},
-                         {"name", notice.name},
-                         {"tags", nlohmann::json::object()},
-                         {"channel", notice.channel},
-                         {"value_bits", std::bit_cast<std::int64_t>(notice.value)}};
-    for (const auto& [key, value] : notice.tags) saved["tags"][key] = value;
+    nlohmann::json saved = save_subject(notice);
+    saved["met"] = state.met;
+    saved["unclear"] = state.unclear;
     if (state.due) saved["due"] = state.due->time_since_epoch().count();
     if (state.is_raised) saved["raised"] = notice.raised.time_since_epoch().count();
     sensors.push_back(std::move(saved));
@@ -158,17 +160,11 @@ std::optional<Instant> AlarmBoard::load(const std::string& text) {
     const Instant position = saved_instant(all.at("position"));
     std::map<SensorId, State> states;
     for (const nlohmann::json& saved : all.at("sensors")) {
-      State state;
+      State state{.notice = saved_subject(saved)};
       AlarmNotice& notice = state.notice;
-      notice.sensor = static_cast<SensorId>(saved_integer(saved.at("id")));
       for (const nlohmann::json& each : saved.at("met")) state.met.insert(each.get<std::string>());
       for (const nlohmann::json& each : saved.at("unclear"))
         state.unclear.insert(each.get<std::string>());
-      saved.at("name").get_to(notice.name);
-      for (const auto& tag : saved.at("tags").items())
-        notice.tags.push_back({tag.key(), tag.value().get<std::string>()});
-      saved.at("channel").get_to(notice.channel);
-      notice.value = std::bit_cast<double>(saved_integer(saved.at("value_bits")));
       state.is_raised = saved.contains("raised");
       if (state.is_raised) notice.raised = saved_instant(saved.at("raised"));
       if (!state.is_raised && saved.contains("due")) state.due = saved_instant(saved.at("due"));

@@ -2,30 +2,14 @@
 // that watches the alarm finds the same raisings and clearings.
 #pragma once
 
-#include <cmath>
 #include <deque>
 #include <functional>
 
 #include "freezeframe/events.h"
+#include "frontend/triggers/alarm_notice.h"
 #include "frontend/triggers/alarm_rule.h"
 
 namespace freezeframe::triggers {
-
-// A raising or a clearing. Both have the labels of when the condition began, since those are what
-// Alertmanager knows an alert by.
-struct AlarmNotice {
-  SensorId sensor{};
-  std::string name;
-  std::vector<Tag> tags;
-  std::string channel;  // The first that met the condition,
-  double value = NAN;   // and with what. NaN if it was met already when the watching began.
-  Instant raised;
-  std::optional<Instant> cleared;
-
-  Instant stamp() const { return cleared.value_or(raised); }
-};
-
-using AlarmNotices = std::vector<AlarmNotice>;
 
 // A sensor's alarm is raised once some channel or other has met the condition for the rule's time.
 // It clears when none meets it, and none fails the clearing condition.
@@ -51,6 +35,13 @@ class AlarmBoard {
   void skip_span();
 
   AlarmNotices raised() const;
+
+  // As many of those as the directory keeps. The ones whose condition has ended come first, since
+  // no picture shows that they are raised.
+  std::vector<Firing> raised_for_the_log() const;
+
+  // Another node has found it raised. It stays so if `align` then finds that it has not cleared.
+  void adopt(AlarmNotice raising);
 
   std::string save(Instant position) const;
   // Gives that position; or if the text is damaged, nothing, and stays as it was.

@@ -2,12 +2,12 @@
 
 #include <absl/strings/ascii.h>
 
-#include <future>
+#include <set>
 
 #include "base/fail.h"
 #include "frontend/triggers/timing.h"
 #include "runtime/clock.h"
-#include "runtime/threads.h"
+#include "runtime/object_stores/s3_signing.h"
 #include "text/json_line.h"
 #include "text/prometheus_names.h"
 #include "text/time_text.h"
@@ -17,8 +17,77 @@ namespace {
 
 constexpr std::string_view alerts_page = "/api/v2/alerts";
 
-// About 300 KB.
-constexpr std::size_t notices_in_a_post = 1000;
+class Alertmanager final : public Recipient {
+ public:
+  Alertmanager(AlertmanagerUrl url, std::string where, std::string trigger, std::string dataset)
+      : url_(std::move(url)),
+        client_(url_.server),
+        where_(std::move(where)),
+        trigger_(std::move(trigger)),
+        dataset_(std::move(dataset)) {}
+
+  Result<> post(std::span<const AlarmNotice> notices) override {
+    const Instant now = wall_now();
+    nlohmann::json alerts = nlohmann::json::array();
+    for (const AlarmNotice& notice : notices) alerts.push_back(alert_of(notice, now));
+    const std::string body = json_line(alerts);
+    TRY(send({.method = "POST",
+              .headers = {{"content-type", "application/json"}},
+              .body = {reinterpret_cast<const std::uint8_t*>(body.data()), body.size()}}));
+    return {};
+  }
+
+  Result<AlarmNotices> find_firing(AlarmNotices raisings) override {
+    std::string filter = "alertname=" + json_line(nlohmann::json(trigger_));
+    filter.pop_back();
+    const Bytes body =
+        TRY(send({.method = "GET", .query = runtime::encode_s3_query({{"filter", filter}})}));
+    std::set<nlohmann::json> firing;
+    for (const nlohmann::json& alert : nlohmann::json::parse(body, nullptr, false)) {
+      if (alert.contains("labels")) firing.insert(alert["labels"]);
+    }
+    std::erase_if(raisings, [&](const auto& each) { return !firing.contains(labels_of(each)); });
+    return raisings;
+  }
+
+ private:
+  Result<Bytes> send(runtime::HttpRequest request) {
+    request.path = url_.path;
+    request.headers["host"] = url_.server.host_header();
+    runtime::HttpAnswer answer = TRY(client_.send(request));
+    if (answer.status / 100 == 2) return std::move(answer.body);
+    return fail(ErrorCode::unavailable, "{} answers with status {}", url_.server.address.text(),
+                answer.status);
+  }
+
+  nlohmann::json labels_of(const AlarmNotice& notice) const {
+    nlohmann::json labels = nlohmann::json::object();
+    for (const auto& [key, value] : notice.tags) {
+      if (!value.empty()) labels[label_name_of(key)] = value;
+    }
+    labels["alertname"] = trigger_;
+    labels["dataset"] = dataset_;
+    labels[std::string(sensor_label)] = notice.name;
+    return labels;
+  }
+
+  nlohmann::json alert_of(const AlarmNotice& notice, Instant now) const {
+    nlohmann::json annotations{{"summary", fmt::format("{}: {}", notice.name, where_)},
+                               {"channel", notice.channel}};
+    if (!std::isnan(notice.value)) annotations["value"] = fmt::format("{:.7g}", notice.value);
+    const Instant end = notice.cleared.value_or(std::max(now, notice.raised) + timing::alert_lease);
+    return {{"labels", labels_of(notice)},
+            {"annotations", annotations},
+            {"startsAt", format_instant(notice.raised)},
+            {"endsAt", format_instant(end)}};
+  }
+
+  const AlertmanagerUrl url_;
+  runtime::HttpClient client_;
+  const std::string where_;
+  const std::string trigger_;
+  const std::string dataset_;
+};
 
 }  // namespace
 
@@ -43,71 +112,15 @@ Result<AlertmanagerUrl> parse_alertmanager_url(std::string_view url) {
   return AlertmanagerUrl{{*address, uses_tls}, path};
 }
 
-Alertmanagers::Alertmanagers(AlarmRule rule, std::string trigger, std::string dataset)
-    : rule_(std::move(rule)), trigger_(std::move(trigger)), dataset_(std::move(dataset)) {
-  for (const std::string& text : rule_.notify) {
-    const AlertmanagerUrl url = parse_alertmanager_url(text).value();
-    targets_.push_back({url, std::make_unique<runtime::HttpClient>(url.server)});
-  }
-}
-
-bool Alertmanagers::post(std::span<const AlarmNotice> notices) {
-  trouble_.clear();
-  while (!notices.empty() && !targets_.empty()) {
-    const std::size_t count = std::min(notices.size(), notices_in_a_post);
-    const std::string body = body_of(notices.first(count));
-    notices = notices.subspan(count);
-    std::vector<std::future<Result<>>> posts;
-    posts.reserve(targets_.size());
-    for (const Target& target : targets_) {
-      const auto post = [&body, &target] { return target.post(body); };
-      posts.push_back(targets_.size() > 1 ? in_background(post)
-                                          : std::async(std::launch::deferred, post));
-    }
-    bool is_taken = false;
-    for (auto& each : posts) {
-      const Result<> posted = each.get();
-      is_taken = is_taken || posted.has_value();
-      if (!posted) trouble_ = "it cannot notify an Alertmanager: " + posted.error().message;
-    }
-    if (!is_taken) return false;
-  }
-  return true;
-}
-
-Result<> Alertmanagers::Target::post(const std::string& body) const {
-  const runtime::HttpRequest request{
-      .method = "POST",
-      .path = url.path,
-      .headers = {{"host", url.server.host_header()}, {"content-type", "application/json"}},
-      .body = {reinterpret_cast<const std::uint8_t*>(body.data()), body.size()}};
-  const runtime::HttpAnswer answer = TRY(client->send(request));
-  if (answer.status / 100 == 2) return {};
-  return fail(ErrorCode::unavailable, "{} answers with status {}", url.server.address.text(),
-              answer.status);
-}
-
-std::string Alertmanagers::body_of(std::span<const AlarmNotice> notices) const {
-  const Instant now = wall_now();
-  nlohmann::json alerts = nlohmann::json::array();
-  for (const AlarmNotice& notice : notices) {
-    nlohmann::json labels = nlohmann::json::object();
-    for (const auto& [key, value] : notice.tags) {
-      if (!value.empty()) labels[label_name_of(key)] = value;
-    }
-    labels["alertname"] = trigger_;
-    labels["dataset"] = dataset_;
-    labels[std::string(sensor_label)] = notice.name;
-    nlohmann::json annotations{{"summary", fmt::format("{}: {}", notice.name, rule_.where)},
-                               {"channel", notice.channel}};
-    if (!std::isnan(notice.value)) annotations["value"] = fmt::format("{:.7g}", notice.value);
-    const Instant end = notice.cleared.value_or(std::max(now, notice.raised) + timing::alert_lease);
-    alerts.push_back({{"labels", labels},
-                      {"annotations", annotations},
-                      {"startsAt", format_instant(notice.raised)},
-                      {"endsAt", format_instant(end)}});
-  }
-  return json_line(alerts);
+std::vector<std::unique_ptr<Recipient>> alertmanagers_of(const AlarmRule& rule,
+                                                         const std::string& trigger,
+                                                         const std::string& dataset) {
+  std::vector<std::unique_ptr<Recipient>> all;
+  all.reserve(rule.notify.size());
+  for (const std::string& url : rule.notify)
+    all.push_back(std::make_unique<Alertmanager>(parse_alertmanager_url(url).value(), rule.where,
+                                                 trigger, dataset));
+  return all;
 }
 
 }  // namespace freezeframe::triggers

@@ -13,17 +13,24 @@ namespace {
 // By sensor: the span (from, to] of its late records.
 using Backlogs = std::map<SensorId, Hold>;
 
-Result<Backlogs> backlogs_logged(Reader& reader, const Trigger& trigger, Instant after,
-                                 Instant through) {
+// Adds those that were logged after that instant, up to `through` or a change of labels. Gives
+// which.
+Result<Instant> add_backlogs(Reader& reader, const Trigger& trigger, Instant after, Instant through,
+                             Backlogs& backlogs) {
   ReadOptions options{.filter = trigger.filter,
                       .wait = timing::patience,
                       .derive = trigger.derive,
                       .classes = trigger.classes,
                       .allows_unmatched = true};
-  const Result<reads::ChoicePtr> watched = ReaderInside::of(reader).choose_for_conditions(
-      through, options, {&trigger.condition, 1}, reads::Kin::all);
-  options.sensors = TRY(watched)->sensors;
-  if (options.sensors->empty()) return {};
+  const auto choose = [&] {
+    return ReaderInside::of(reader).choose_for_conditions(through, options, {&trigger.condition, 1},
+                                                          reads::Kin::all);
+  };
+  // The groups have then vouched for the catalogue.
+  TRY(choose());
+  through = reads::end_of_labels(*reader.dataset(), after, through);
+  options.sensors = TRY(choose())->sensors;
+  if (options.sensors->empty()) return through;
   options.derive.clear();
   options.counts = true;
   options.names_at = options.classes_at = options.revision = through;
@@ -32,17 +39,16 @@ Result<Backlogs> backlogs_logged(Reader& reader, const Trigger& trigger, Instant
   const std::optional<Duration> retention = reader.dataset()->retention;
   const Instant from =
       retention ? std::max(after - *retention, beginning_of_time) : beginning_of_time;
-  Backlogs backlogs;
   TRY(reader.rejected(
       from, reads::last_instant - 1ns, options, [&](const Records& page, auto) -> Result<> {
         for (std::size_t row = 0; row < page.size(); ++row) {
           const Instant at = page.stamp[row];
-          // They come in order of time.
-          backlogs.try_emplace(page.sensor[row], Hold{at - 1ns}).first->second.to = at;
+          Hold& span = backlogs.try_emplace(page.sensor[row], Hold{at - 1ns, at}).first->second;
+          span = {std::min(span.from, at - 1ns), std::max(span.to, at)};
         }
         return {};
       }));
-  return backlogs;
+  return through;
 }
 
 // The retention goes on meanwhile, so each further try leaves it a greater lead.
@@ -68,7 +74,8 @@ Result<> check_span(Reader& reader, const Trigger& trigger, Hold span, ReadOptio
 
 Result<Bursts> find_late_firings(Reader& reader, const Trigger& trigger, Instant after,
                                  Instant through) {
-  const Backlogs backlogs = TRY(backlogs_logged(reader, trigger, after, through));
+  Backlogs backlogs;
+  while (after < through) after = TRY(add_backlogs(reader, trigger, after, through, backlogs));
   std::vector<Hold> spans;
   for (const auto& [sensor, span] : backlogs) spans.push_back(span);
   std::vector<Hold> lost;

@@ -49,6 +49,9 @@ constexpr Duration lasting_max = std::chrono::days(30);
 constexpr Duration repeat_alerts_every = 10s;
 constexpr Duration alert_lease = 15min;
 
+// A node that was a moment behind may have posted a raising after another's clearing.
+constexpr Duration repeat_clearings_for = 1min;
+
 // A node's stop may wait this long.
 constexpr Duration patience = 1s;
 

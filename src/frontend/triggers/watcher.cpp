@@ -85,9 +85,20 @@ bool Watcher::start() {
 
 Watcher::~Watcher() = default;
 
+void Watcher::request_stop() {
+  thread_.request_stop();
+  if (alarm_) alarm_->outbox().request_stop();
+}
+
+bool Watcher::has_ended() const { return !alarm_ || alarm_->outbox().has_ended(); }
+
 void Watcher::end(bool is_dropped) {
   thread_ = {};
-  if (is_dropped && alarm_ && walk_) alarm_->clear_all(walk_->position());
+  if (is_dropped && alarm_ && walk_) {
+    alarm_->clear_all(walk_->position());
+  } else {
+    request_stop();
+  }
   std::error_code ignored;
   std::filesystem::remove(file_, ignored);
 }
@@ -113,16 +124,16 @@ Result<> Watcher::take_turn() {
   TRY(connection_->open());
   TRY(fetch());
   const Instant noted = logged_->noted_through;
-  if (!walk_) start_at(alarm_ ? alarm_->resume(noted) : std::max(noted, saved_position()));
+  if (!walk_)
+    start_at(alarm_ ? alarm_->resume(*logged_, *dataset_) : std::max(noted, saved_position()));
   // The other nodes have gone on meanwhile. An alarm needs to know what they have found.
   if (!alarm_ && noted > walk_->position() + timing::stretch_min) start_at(noted);
   const Result<Instant> stable = walk_->stable();
   // A span that was passed is logged before any later firing, which would close the log to it.
-  Result<> checked = !stable                            ? fail(stable.error())
-                     : has_passed_ || waits_to_notify() ? Result<>()
-                                                        : check_more(*stable);
-  if (alarm_) alarm_->post(walk_->position(), noted);
-  if (waits_to_notify()) return checked;
+  Result<> checked = !stable       ? fail(stable.error())
+                     : has_passed_ ? Result<>()
+                                   : check_more(*stable);
+  if (alarm_) alarm_->post(walk_->position(), noted, [this] { return ask_noted(); });
   if (!bursts_.empty() && steady_now() >= tell_at_) {
     TRY(tell_firings(stable.value_or(walk_->position())));
     TRY(fetch());
@@ -131,8 +142,12 @@ Result<> Watcher::take_turn() {
   return checked;
 }
 
-bool Watcher::waits_to_notify() const {
-  return alarm_ && alarm_->is_held_up(walk_->position(), logged_->noted_through);
+Result<Instant> Watcher::ask_noted() {
+  const CatalogPtr catalog = TRY(connection_->admin->current_catalog());
+  const Dataset& dataset = *TRY(catalog->dataset(connection_->dataset));
+  const auto found = std::ranges::find(dataset.triggers, trigger_.id, &Trigger::id);
+  return found != dataset.triggers.end() && dataset.life == connection_->life ? found->noted_through
+                                                                              : end_of_time;
 }
 
 // The file also has the last firing that was told. If the directory has lost that, it is found
@@ -164,7 +179,7 @@ void Watcher::start_at(Instant position) {
                ? firings.back().stamp
                : position;
   }
-  if (alarm_ && walk_) alarm_->skip_span();
+  if (alarm_ && walk_) alarm_->skip_span(walk_->position(), *logged_, *dataset_);
   walk_ = walk_for(trigger_, *connection_->reader, position, timing::patience);
 }
 
@@ -299,11 +314,13 @@ Result<> Watcher::tell_progress() {
   if (walk_->looks_back() > std::max(logged_->looks_back, logged_->before) ||
       late_told_ > logged_->noted_through)
     urgency = std::max(urgency, soon);
-  // Nor must a node that comes back post old notices.
-  if (alarm_ && alarm_->last_notice() > logged_->noted_through) urgency = std::max(urgency, soon);
+  // Nor must a node that comes back post old notices, or a new one miss what is raised.
+  if (alarm_ && alarm_->last_notice() >= logged_->noted_through) urgency = std::max(urgency, soon);
   if (has_passed_) urgency = now;
   const Duration looks_back = walk_->watches_any() ? walk_->looks_back() : logged_->looks_back;
-  TRY(connection_->note(*dataset_, *logged_, {trigger_.id, walk_->position(), looks_back, missed_},
+  TRY(connection_->note(*dataset_, *logged_,
+                        {trigger_.id, walk_->position(), looks_back, missed_,
+                         alarm_ ? alarm_->raised_for_the_log() : std::nullopt},
                         urgency));
   for (const auto& [from, to] : std::exchange(missed_, {})) {
     const bool is_listed = !logged_->missed.empty() && logged_->missed.back().through > from;

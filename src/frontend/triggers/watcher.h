@@ -53,11 +53,12 @@ class Watcher {
 
   // Returns whether it is running. If not, that is its trouble, and this may be called again.
   bool start();
-  void request_stop() { thread_.request_stop(); }
+  void request_stop();
 
   // Its trigger is gone: it was dropped, or this node has left the directory. Waits for the thread,
-  // and removes the file.
+  // and removes the file. An alarm may then have clearings to post, until it `has_ended`.
   void end(bool is_dropped);
+  bool has_ended() const;
 
   std::string trouble() const;  // Why it is held up, or leaves sensors out. Empty if it is well.
 
@@ -67,7 +68,7 @@ class Watcher {
   Instant saved_position();
   Result<> fetch();
   void start_at(Instant position);
-  bool waits_to_notify() const;
+  Result<Instant> ask_noted();
   Result<> check_more(Instant stable);
   Result<> read_to(Instant to);
   Result<> check_backlogs(Instant from, Instant to);

@@ -45,6 +45,7 @@ Watchers::Watchers(std::string cluster_file, std::filesystem::path folder)
 Watchers::~Watchers() {
   thread_ = {};
   for (const auto& [key, state] : states_) state.watcher->request_stop();
+  for (const auto& watcher : ending_) watcher->request_stop();
 }
 
 Hooks Watchers::hooks() {
@@ -109,8 +110,9 @@ void Watchers::match_watchers(const Catalog& catalog) {
   states.swap(states_);
   lock.unlock();
   for (const auto& [key, former] : states) {
-    if (!states_.contains(key)) former.watcher->end(catalog.version > 0);
+    if (!states_.contains(key)) ending_.emplace_back(former.watcher)->end(catalog.version > 0);
   }
+  std::erase_if(ending_, [](const auto& watcher) { return watcher->has_ended(); });
 }
 
 std::vector<std::string> Watchers::alarms() {

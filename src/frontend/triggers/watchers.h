@@ -40,6 +40,7 @@ class Watchers {
   std::condition_variable_any changed_;
   CatalogPtr latest_;                                       // Null if the replica has gone.
   std::map<std::pair<Life, std::uint32_t>, State> states_;  // Only the thread changes them.
+  std::vector<std::shared_ptr<Watcher>> ending_;  // Of alarms that have clearings to post.
   std::jthread thread_;
 };
 

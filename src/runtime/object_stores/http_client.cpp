@@ -112,8 +112,8 @@ class HttpClient::Line {
         await([&](auto done) { tls_->async_handshake(asio::ssl::stream_base::client, done); });
     if (const auto verdict = SSL_get_verify_result(session); verdict != X509_V_OK) {
       return fail(ErrorCode::unavailable,
-                  "its certificate is not trusted ({}); AWS_CA_BUNDLE can name its authority",
-                  X509_verify_cert_error_string(verdict));
+                  "its certificate is not trusted ({}); {} can name its authority",
+                  X509_verify_cert_error_string(verdict), server.authorities_variable);
     }
     return shaken;
   }

@@ -14,6 +14,7 @@ struct HttpServer {
   Address address;
   bool uses_tls = false;
   std::string authorities;  // A file of certificates to trust, in place of the system's.
+  std::string_view authorities_variable = "SSL_CERT_FILE";  // By which an operator names that.
 
   std::string host_header() const;
 };

@@ -286,6 +286,7 @@ Result<S3Settings> S3Settings::find(const std::string& bucket, const Environment
   TRY(check(settings, profile.secrets.path));
   TRY(choose_server(settings, bucket, profile, environment));
   settings.server.authorities = first_given({environment("AWS_CA_BUNDLE"), profile["ca_bundle"]});
+  settings.server.authorities_variable = "AWS_CA_BUNDLE";
   return settings;
 }
 
