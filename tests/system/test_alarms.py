@@ -211,7 +211,8 @@ def test_what_is_raised_is_renewed_with_no_directory(trio: Cluster, alertmanager
 
     save(trio, "a", 9)
     trio("trigger", "add", 'high "v"', "--where", "v > 5", "--notify", alertmanager)
-    eventually(lease, PATIENCE_S)
+    first = eventually(lease, PATIENCE_S)
+    eventually(lambda: lease() > first + 5 * SECOND, PATIENCE_S)  # So every node has found it.
     with dead(trio, 0, 1):
         renewed = time.time_ns() + (15 * 60 + 3) * SECOND
         eventually(lambda: lease() > renewed, PATIENCE_S)
@@ -223,7 +224,7 @@ def test_a_node_with_no_file_knows_what_is_raised(trio: Cluster, receiver: Recei
     raised = save(trio, "a", 9)
     save(trio, "a", 4)
     last = nanos(save(trio, "b", 9))
-    eventually(lambda: nanos(listed(trio)["noted_through"]) > last, PATIENCE_S)
+    eventually(lambda: nanos(listed(trio)["checked_through"]) > last, PATIENCE_S)
     trio.down()
     files = list(trio.dir.rglob("trigger-*"))
     assert files

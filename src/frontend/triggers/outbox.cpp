@@ -116,7 +116,11 @@ void Outbox::start_threads() {
 
 void Outbox::serve(Line& line, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  const auto is_to_repeat = [&] { return line.repeat && line.next >= line.repeat->after; };
+  // Notices that are withheld must not let other alerts run out.
+  const auto is_to_repeat = [&] {
+    return line.repeat &&
+           (line.next >= line.repeat->after || (line.repeat->only_firing && !is_allowed_));
+  };
   const auto has_work = [&] {
     return closes_at_ || is_to_repeat() || (is_allowed_ && line.next < added_);
   };

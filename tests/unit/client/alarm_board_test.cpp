@@ -1,7 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "frontend/triggers/alarm.h"
+#include "frontend/triggers/alarm_board.h"
+#include "frontend/triggers/alertmanagers.h"
 
 namespace freezeframe::triggers {
 namespace {

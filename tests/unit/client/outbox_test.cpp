@@ -107,6 +107,7 @@ TEST_F(OutboxTest, ARepeatNeverFollowsALaterClearing) {
 
 TEST_F(OutboxTest, ANodeThatIsNotSureRenewsOnlyWhatIsFiring) {
   outbox.allow(false);
+  outbox.add({notice(1, 10)});
   outbox.repeat({notice(1, 10), notice(2, 10)}, true);
   EXPECT_THAT(first->await(1), ElementsAre("2 raised 10"));
 }
