@@ -52,8 +52,8 @@ class Resending : public testing::Test, public Network {
 
 // Each would take longer to send, and to answer, than the usual time between two.
 TEST_F(Resending, AVeryLongClaimGoesAgainSeldom) {
-  std::vector<SensorId> sensors;
-  for (std::uint32_t id = 0; id < 1'000'000; ++id) sensors.push_back(SensorId{id});
+  std::vector<SensorId> sensors(1'000'000);
+  for (std::uint32_t id = 0; id < sensors.size(); ++id) sensors[id] = SensorId{id};
   writer.claim(sensors);
   run_for(1s, no_progress);
   EXPECT_EQ(opens, 3);
