@@ -131,7 +131,9 @@ Result<> adopt_briefly(const std::string& cluster, const std::string& dataset,
   const auto writer = TRY(Gateway::open(
       cluster, {.dataset = dataset, .catalog = CatalogUse::minimal, .adopts_retired = true}));
   TRY(writer->adopt(ids));
-  TRY(writer->wait_until_ready());
+  // A sensor that has found a writer meanwhile is left to it. Any other is looked at again.
+  Result<> ready = writer->wait_until_ready();
+  if (!ready && ready.error().code != ErrorCode::denied) return ready;
   return writer->finish();
 }
 

@@ -117,8 +117,8 @@ struct GatewayOptions {
   // may look any sensor up. See journal/clients-that-hold-a-part.md.
   CatalogUse catalog = CatalogUse::whole;
 
-  // Whether `adopt` takes retired sensors, so as to carry out their moves. Off, since it could
-  // then write them too.
+  // For a script that only carries out moves: `adopt` takes retired sensors too, it gives way to a
+  // sensor's writer at once, and writers wait for it to end. Off, for any that writes records.
   bool adopts_retired = false;
 };
 

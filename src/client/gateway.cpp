@@ -33,7 +33,8 @@ constexpr Duration wake_every = 250ms;
 std::string owner_name(const GatewayOptions& options) {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
-  return fmt::format("{} (process {} on {})", options.slot.empty() ? script_owner : options.slot,
+  const std::string_view script = options.adopts_retired ? mover_owner : script_owner;
+  return fmt::format("{} (process {} on {})", options.slot.empty() ? script : options.slot,
                      getpid(), host.data());
 }
 

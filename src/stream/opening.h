@@ -16,6 +16,9 @@ constexpr std::size_t many_writers = 8;
 // A script's `owner` begins with this.
 constexpr std::string_view script_owner = "a script";
 
+// And with this, if it takes sensors on only to carry out their moves.
+constexpr std::string_view mover_owner = "a script that moves sensors";
+
 // An archive's stream stays open if its writer dies, so a rerun must come in the same slot.
 constexpr std::string_view import_slot = "import";
 

@@ -18,6 +18,9 @@ constexpr Duration standby_asks_every = 100ms;
 // A rival may be a writer that has just died. Its stream closes within its grace and this.
 constexpr Duration rival_slack = 200ms;
 
+// One that only moves sensors ends within its patience of 10 s, and half a second for its moves.
+constexpr Duration mover_outwaited = 15s;
+
 // For this long, more records of a sensor that another writer has are refused without asking.
 constexpr Duration denial_lasts = 1s;
 
@@ -142,6 +145,9 @@ void Claims::stop(const std::string& why) {
 // seals are old. A stream that is never closed for silence is not worth waiting for.
 bool Claims::is_alive(const StreamWriter& writer, const Stream& stream,
                       SensorState::Rival& rival) const {
+  // It has nothing to write, and while it waited it would keep its other sensors from their
+  // writers.
+  if (context_.setup.owner.starts_with(mover_owner)) return true;
   const Uptime now = context_.now.steady;
   const Duration elapsed = now - std::exchange(rival.looked_at, now);
   const std::uint64_t delivered = writer.delivered(stream.id);
@@ -152,7 +158,8 @@ bool Claims::is_alive(const StreamWriter& writer, const Stream& stream,
     rival.seen_writing_for += std::min(
         elapsed, 2 * (ask_every + time_for(unsettled_.all().size(), claim_time_per_sensor)));
   }
-  return rival.seen_writing_for >= stream.grace + rival_slack;
+  const Duration slack = stream.owner.starts_with(mover_owner) ? mover_outwaited : rival_slack;
+  return rival.seen_writing_for >= stream.grace + slack;
 }
 
 bool Claims::may_have_left(SensorId id) const {

@@ -35,9 +35,10 @@ Station::Station(Rig& rig, Seat& its_seat, GatewayOptions options) : seat(its_se
     }
   };
   if (!rig.on_demand) options.unawaited_period = options.batch_period;
+  const std::string_view script = options.adopts_retired ? mover_owner : script_owner;
   Setup setup{
       options,
-      fmt::format("{} {}", options.slot.empty() ? script_owner : "gateway", raw(seat.peer) & 0xFF),
+      fmt::format("{} {}", options.slot.empty() ? script : "gateway", raw(seat.peer) & 0xFF),
       raw(seat.peer),
       [this](const Event& event) {
         events.push_back(event);
