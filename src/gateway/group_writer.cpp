@@ -706,6 +706,10 @@ Migrant GroupWriter::release(const Departure& departure) {
   sensor.arrived_after = departure.move.after;
   stay_in(sensor.stays, group_.id);
   sensor.carried = migrant.stamper.tail(sensor.id);
+  // One that follows another writer's note has the legacy from there.
+  if (!sensor.legacy || sensor.legacy->after != sensor.arrived_after)
+    sensor.legacy =
+        std::make_shared<Legacy>(migrant.stamper.legacy(sensor.id, sensor.arrived_after));
   return migrant;
 }
 

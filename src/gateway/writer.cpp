@@ -257,10 +257,8 @@ void Writer::on_tails(const Tails& tails) {
   if (loading == nullptr || tails.request != loading->ask.request) return;
   group_.side.on_tails();
   Sensors& sensors = group_.sensors;
-  for (const std::uint32_t index : loading->indexes) {
-    if (sensors[index].claim == Claim::loading) sensors.stamper(index) = {};
-  }
-  if (!inherit_recent(sensors, tails)) return;
+  const Instant after = loading->ask.recent_after.value_or(end_of_time);
+  if (!inherit_recent(sensors, loading->indexes, tails, after)) return;
   for (const std::uint32_t index : loading->indexes) {
     sensors[index].moved_away = false;
     sensors[index].stayed_until = std::max(sensors[index].stayed_until, tails.frontier);

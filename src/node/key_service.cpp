@@ -14,8 +14,12 @@ namespace {
 // A gateway has at most two under way in a group, and repeats them.
 constexpr std::size_t requests_max = 1024;
 
-// Past this, a straggler that belongs among the records left out is `out_of_order`.
-constexpr std::size_t recent_bytes_max = 16 << 20;
+// Recent records are read in the order of their stamps, up to the first of these limits. A
+// straggler that belongs among those left out is `out_of_order`. The first is half of what a
+// message holds, and the others keep a new writer's wait to about a second.
+constexpr std::size_t recent_sent_max = message_size_max / 2;
+constexpr std::size_t recent_read_max = 256 << 20;
+constexpr std::size_t recent_records_max = 1 << 21;
 
 }  // namespace
 
@@ -189,6 +193,22 @@ void KeyService::answer(RequestKey request, const AskTails& ask) {
   context_.history.tails(ask.sensors, done);
 }
 
+// A writer needs only their keys, times and stamps.
+bool KeyService::Gathering::add(const SharedBytes& page) {
+  Records bare;
+  if (!decode_records(page.span(), bare)) return false;
+  bare.values.clear();
+  bare.layouts.assign(1, Layout{});
+  std::ranges::fill(bare.layout, 0);
+  std::ranges::fill(bare.offset, 0);
+  tails.recent.emplace_back(encoded(bare));
+  records += bare.size();
+  bytes_read += page.size();
+  bytes_to_send += tails.recent.back().size();
+  return records < recent_records_max && bytes_read < recent_read_max &&
+         bytes_to_send < recent_sent_max;
+}
+
 void KeyService::add_recent(RequestKey request, Tails tails, Instant after) {
   RangeQuery range{after, after, std::vector<SensorId>()};
   for (const SensorTail& tail : tails.tails) {
@@ -204,25 +224,25 @@ void KeyService::add_recent(RequestKey request, Tails tails, Instant after) {
       PictureQuery{range.from, range.sensors},
       [this, request, tails, range](Result<QueryAnswer> answer) mutable {
         if (!answer) return void(requests_.erase(request));
-        tails.recent.push_back(std::get<PictureAnswer>(answer->body).records);
-        add_pages(request, std::move(tails), std::move(range));
+        Gathering gathering{std::move(tails)};
+        for (const SensorTail& tail : gathering.tails.tails)
+          gathering.bytes_to_send += tail.clock ? tail.clock->size() : 0;
+        if (!gathering.add(std::get<PictureAnswer>(answer->body).records))
+          return reply(request, std::move(gathering.tails));
+        add_pages(request, std::move(gathering), std::move(range));
       });
 }
 
-void KeyService::add_pages(RequestKey request, Tails tails, RangeQuery range) {
-  context_.history.query_urgently(
-      range, [this, request, tails = std::move(tails), range](Result<QueryAnswer> answer) mutable {
-        if (!answer) return void(requests_.erase(request));
-        const auto& page = std::get<RangeAnswer>(answer->body);
-        tails.recent.push_back(page.records);
-        std::size_t bytes = 0;
-        for (const SharedBytes& each : tails.recent) bytes += each.size();
-        // Without the later pages, what lies between them and the tails would look like one gap.
-        if (bytes > recent_bytes_max) tails.recent.clear();
-        if (!page.next || tails.recent.empty()) return reply(request, std::move(tails));
-        range.after = page.next;
-        add_pages(request, std::move(tails), std::move(range));
-      });
+void KeyService::add_pages(RequestKey request, Gathering gathering, RangeQuery range) {
+  context_.history.query_urgently(range, [this, request, gathering = std::move(gathering),
+                                          range](Result<QueryAnswer> answer) mutable {
+    if (!answer) return void(requests_.erase(request));
+    const auto& page = std::get<RangeAnswer>(answer->body);
+    if (!gathering.add(page.records) || !page.next)
+      return reply(request, std::move(gathering.tails));
+    range.after = page.next;
+    add_pages(request, std::move(gathering), std::move(range));
+  });
 }
 
 }  // namespace freezeframe

@@ -29,6 +29,16 @@ class KeyService {
     bool started = false;
   };
 
+  // An answer of tails whose recent records are being read.
+  struct Gathering {
+    Tails tails;
+    std::size_t records = 0;
+    std::size_t bytes_read = 0;
+    std::size_t bytes_to_send = 0;
+
+    bool add(const SharedBytes& page);  // False if it takes no more.
+  };
+
   template <class Ask>
   void park(Peer from, Ask ask, bool paced, Now now);
   void tell_frontier(Peer to, const AskFrontier& ask, Frontier::Reading reading);
@@ -43,7 +53,7 @@ class KeyService {
   void answer(RequestKey request, const AskTails& ask);
   void answer(RequestKey request, const AskVerdicts& ask);
   void add_recent(RequestKey request, Tails tails, Instant after);
-  void add_pages(RequestKey request, Tails tails, RangeQuery range);
+  void add_pages(RequestKey request, Gathering gathering, RangeQuery range);
   void reply(RequestKey request, KeyMessage message);
 
   ServiceContext context_;

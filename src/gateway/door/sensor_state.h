@@ -1,6 +1,9 @@
 // What a gateway knows of one of its sensors, apart from what each record needs.
 #pragma once
 
+#include <memory>
+
+#include "gateway/live/stamper.h"
 #include "gateway/records/held.h"
 #include "wire/key_messages.h"
 
@@ -76,7 +79,8 @@ struct SensorState {
 
   // From the group that it moved here from. Its stamps here are above `arrived_after`.
   Instant arrived_after = beginning_of_time;
-  std::optional<SensorTail> carried;
+  std::optional<SensorTail> carried;  // All that its groups have told of it so far.
+  std::shared_ptr<const Legacy> legacy;
 
   std::optional<GroupId> gone_to;
 

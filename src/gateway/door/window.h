@@ -20,7 +20,8 @@ class Window {
     session_ = tip->key.session;
     seq_ = tip->key.seq;
     through_ = tip->stamp.value_or(Stamp{}).instant;
-    logical_ = tip->stamp.value_or(Stamp{}).logical;
+    // So a record with no time is left to the stamper, which notes that it follows the lifted one.
+    logical_ = tip->is_lifted ? UINT32_MAX : tip->stamp.value_or(Stamp{}).logical;
   }
 
   void close(Stamper& stamper) {

@@ -1,5 +1,7 @@
 #include "gateway/live/notes.h"
 
+#include <map>
+
 #include "base/codec.h"
 #include "wire/records_encoding.h"
 
@@ -11,6 +13,7 @@ struct Arrived {
   Instant after;
   SensorTail tail;
   std::vector<Stay> stays;
+  Unsealed unsealed;
 };
 
 // The `clock` of a SensorNote.
@@ -20,9 +23,27 @@ struct Inheritance {
   std::vector<GroupId> former_groups;  // Those of `stays`, as the last release reads them.
   std::vector<Stay> stays;
   std::optional<Arrived> arrived;
+  Unsealed unsealed;  // With a move.
 };
 
 namespace {
+
+// Notes are kept, and one message must hold those of 16,384 sensors. So a writer's sensors share
+// this many gaps, of 64 bytes, and as many lifts, of 28. Each has at least the second number.
+constexpr std::size_t unsealed_shared = 4096;
+constexpr std::size_t unsealed_each = 8;
+
+// The latest, since those decide which value the sensor is left with.
+Unsealed share_of(Unsealed unsealed, const Sensors& sensors) {
+  const auto share = static_cast<std::ptrdiff_t>(
+      std::max<std::size_t>(unsealed_each, unsealed_shared / sensors.size()));
+  const auto trim = [&](auto& list) {
+    list.erase(list.begin(), list.end() - std::min(share, std::ssize(list)));
+  };
+  trim(unsealed.gaps);
+  trim(unsealed.lifts);
+  return unsealed;
+}
 
 Inheritance inheritance_in(const std::optional<Bytes>& clock) {
   return clock ? deserialize<Inheritance>(*clock).value_or(Inheritance{}) : Inheritance{};
@@ -43,11 +64,16 @@ SensorNote note_of(const Context& context, Sensors& sensors, std::uint32_t index
   Inheritance left;
   if (sensors.clock(index).corrects()) left.correction = sensors.clock(index).memory();
   if (move) {
-    left.tail = sensors.stamper(index).tail(id);
+    const Legacy legacy = sensors.stamper(index).legacy(id, move->after);
+    left.tail = legacy.tail;
+    left.unsealed = share_of(legacy.unsealed, sensors);
     left.stays = sensors[index].stays;
     for (const Stay& stay : left.stays) left.former_groups.push_back(stay.group);
   } else if (const SensorState& sensor = sensors[index]; has_arrival_to_note(context, sensor)) {
     left.arrived = {context.dataset->life, sensor.arrived_after, *sensor.carried, sensor.stays};
+    const std::optional<SensorTail::Saved>& latest = sensor.legacy->tail.latest;
+    if (latest && latest->stamp.instant > sensor.stayed_until)
+      left.arrived->unsealed = share_of(sensor.legacy->unsealed, sensors);
   }
   return {id, move, serialize(left)};
 }
@@ -62,8 +88,10 @@ std::optional<SensorTail> last_move_in(const Context& context, GroupId group,
   const std::optional<Arrived>& arrived = noted.arrived;
   if (arrived && arrived->life == context.dataset->life &&
       (!tail.move || tail.move->after < arrived->after)) {
-    const Inheritance left{
-        .correction = noted.correction, .tail = arrived->tail, .stays = arrived->stays};
+    const Inheritance left{.correction = noted.correction,
+                           .tail = arrived->tail,
+                           .stays = arrived->stays,
+                           .unsealed = arrived->unsealed};
     return SensorTail{.sensor = tail.sensor,
                       .move = SensorNote::Move{group, arrived->after},
                       .clock = serialize(left),
@@ -72,18 +100,29 @@ std::optional<SensorTail> last_move_in(const Context& context, GroupId group,
   return tail.move && noted.tail && !noted.stays.empty() ? std::optional(tail) : std::nullopt;
 }
 
-bool inherit_recent(Sensors& sensors, const Tails& tails) {
+bool inherit_recent(Sensors& sensors, std::span<const std::uint32_t> indexes, const Tails& tails,
+                    Instant after) {
+  std::map<SensorId, std::vector<SensorTail::Saved>> recent;
   Records page;
   for (const SharedBytes& bytes : tails.recent) {
     if (!decode_records(bytes.span(), page)) return false;
     for (std::size_t row = 0; row < page.size(); ++row) {
-      const std::optional<std::uint32_t> index = sensors.find(page.sensor[row]);
-      if (!index || sensors[*index].claim != SensorState::Claim::loading) continue;
       const Record record = page[row];
-      sensors.stamper(*index).inherit(record.key, record.stamp);
-      if ((record.flags & (flag::lifted | flag::untimed)) == flag::lifted)
-        sensors.stamper(*index).note_lift(instant_of(record.time), record.stamp);
+      recent[record.key.sensor].push_back({record.key, record.stamp, record.time, record.flags});
     }
+  }
+  for (const std::uint32_t index : indexes) {
+    const SensorState& sensor = sensors[index];
+    if (sensor.claim != SensorState::Claim::loading) continue;
+    Stamper& stamper = sensors.stamper(index);
+    stamper = {};
+    if (sensor.legacy) {
+      sensors.inherit(index, sensor.legacy->tail);
+      stamper.inherit(sensor.legacy->unsealed);
+    }
+    const auto tail = std::ranges::lower_bound(tails.tails, sensor.id, {}, &SensorTail::sensor);
+    if (tail != tails.tails.end() && tail->sensor == sensor.id && tail->latest)
+      stamper.inherit(recent[sensor.id], after, *tail->latest);
   }
   return true;
 }
@@ -101,6 +140,10 @@ void inherit_move(Sensors& sensors, std::uint32_t index, const SensorTail& tail)
   for (const auto& each : {sensors[index].carried, left.tail, std::optional(tail)}) {
     if (each) sensors.inherit(index, *each);
   }
+  // The other two tails may tell of a later stay, if the sensor has come back to a group.
+  if (left.tail)
+    sensors[index].legacy =
+        std::make_shared<Legacy>(Legacy{tail.move->after, *left.tail, left.unsealed});
   std::vector<Stay>& stays = sensors[index].stays;
   for (Stay& stay : stays) stay.last.reset();  // It may have been back since.
   for (const GroupId group : left.former_groups) stay_in(stays, group);
@@ -138,6 +181,7 @@ void cut_back(std::optional<Bytes>& clock, Instant at, const Counts& saved) {
   SensorTail& tail = *left->tail;
   tail.counts = saved;
   tail.latest.reset();
+  left->unsealed = {};
   if (!saved.kept.empty()) {
     const Count last = std::ranges::max(saved.kept, {}, &Count::last);
     tail.latest = {{tail.sensor, last.greatest.session, last.greatest.seq}, last.last};

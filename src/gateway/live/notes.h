@@ -19,9 +19,11 @@ bool has_arrival_to_note(const Context& context, const SensorState& sensor);
 std::optional<SensorTail> last_move_in(const Context& context, GroupId group,
                                        const SensorTail& tail);
 
-// Gives the stampers of the sensors that are loading the saved records that a new one may have to
-// fit between. False if the records are malformed.
-bool inherit_recent(Sensors& sensors, const Tails& tails);
+// Starts the stampers of the sensors that are loading afresh, with the saved records that a new one
+// may have to fit between: those above `after`, here or in the group that a sensor came from. False
+// if the records are malformed.
+bool inherit_recent(Sensors& sensors, std::span<const std::uint32_t> indexes, const Tails& tails,
+                    Instant after);
 
 // Then takes over from the sensor's earlier writers. `tail` is null if this group has had none.
 void inherit(Sensors& sensors, std::uint32_t index, const SensorTail* tail);

@@ -5,16 +5,9 @@
 #include <utility>
 
 namespace freezeframe::gateway {
-namespace {
-
-// A second of records at 1,000 a second with every other one overtaken. Past it the oldest is
-// dropped, and a record from it is `out_of_order`. As many lifts are kept.
-constexpr std::size_t gaps_max = 512;
-
-}  // namespace
 
 Stamp successor_of(Stamp stamp, std::uint64_t between) {
-  const std::uint64_t steps = std::min<std::uint64_t>(between, gaps_max) + 1;
+  const std::uint64_t steps = std::min<std::uint64_t>(between, Gaps::kept_max) + 1;
   if (stamp.logical > std::numeric_limits<std::uint32_t>::max() - steps) {
     return {stamp.instant + Duration{1}, 0};
   }
@@ -50,41 +43,29 @@ Stamp Stamper::last_through_session(std::uint32_t session) const {
   return last;
 }
 
-// A record must follow an older one that a cause has lifted past its time, or pictures would show
-// the older value. A count keeps that order by itself.
+// A count keeps the order by itself. Records with no time that share an instant are too many to
+// note, so the latest stands for them.
 Stamp Stamper::last_lift_through(Instant base) const {
-  Stamp last{beginning_of_time};
-  if (seen_.greatest_automatic() == 0) return last;
-  for (const Lift& lift : lifts_) {
-    if (lift.base <= base) last = std::max(last, lift.stamp);
-  }
-  return last;
+  if (seen_.greatest_automatic() == 0) return {beginning_of_time};
+  return base == stamp_.instant && stamp_.logical > 0 ? stamp_ : lifts_.last_through(base);
 }
 
-void Stamper::note_lift(Instant base, Stamp stamp) {
-  if (!lifts_.empty() && lifts_.back().stamp.instant == stamp.instant &&
-      lifts_.back().stamp <= stamp) {
-    lifts_.pop_back();
-  }
-  if (lifts_.size() >= gaps_max) lifts_.erase(lifts_.begin());
-  lifts_.push_back({base, stamp});
+Instant Stamper::base_of_latest() const {
+  const std::optional<Lift> lift = lifts_.last();
+  return lift && lift->stamp == stamp_ ? lift->base : stamp_.instant;
 }
 
-// The first that does not end below the key.
-std::vector<Stamper::Gap>::const_iterator Stamper::gap_from(const Key& key) const {
-  return std::ranges::lower_bound(gaps_, std::pair(key.session, key.seq), {},
-                                  [](const Gap& gap) { return std::pair(gap.session, gap.last); });
-}
-
-std::vector<Stamper::Gap>::const_iterator Stamper::gap_of(const Key& key) const {
-  const auto gap = gap_from(key);
-  const bool inside = gap != gaps_.end() && gap->session == key.session && gap->first <= key.seq;
-  return inside ? gap : gaps_.end();
+// A record with no time is about to be the latest. It counts as no older than the one before it.
+void Stamper::note_untimed(Instant base, Stamp stamp) {
+  const Instant before = base_of_latest();
+  const Instant own = std::max(base, before);
+  if (own < stamp.instant || (before < stamp_.instant && stamp_.instant == stamp.instant))
+    lifts_.add({own, stamp});
 }
 
 bool Stamper::is_in_gap(const Key& key, Instant seal) const {
-  const auto gap = gap_of(key);
-  return gap != gaps_.end() && gap->above.instant > seal;
+  const Gap* gap = gaps_.find(key);
+  return gap != nullptr && gap->above.instant > seal;
 }
 
 std::optional<Stamp> Stamper::place(const Key& key, Instant base, bool timed, Stamp least) {
@@ -96,18 +77,10 @@ std::optional<Stamp> Stamper::place(const Key& key, Instant base, bool timed, St
   const std::uint64_t next = counted ? next_seq_in_count_of(key) : key.seq;
   const Stamp stamp = least > below ? least : successor_of(below, next > 0 ? key.seq - next : 0);
   if (key.seq > next)
-    open_gap({key.session, next, key.seq - 1, below, stamp, std::min(base_, below.instant)});
-  if (stamp > Stamp{base} && (timed || stamp == least)) note_lift(base, stamp);
+    gaps_.open({key.session, next, key.seq - 1, below, stamp, std::min(base_, below.instant)});
+  if (stamp > Stamp{base}) timed ? lifts_.add({base, stamp}) : note_untimed(base, stamp);
   note_saved(key, base, stamp);
   return stamp;
-}
-
-void Stamper::open_gap(const Gap& gap) {
-  if (gaps_.size() >= gaps_max) {
-    gaps_[1].base_below = gaps_[0].base_below;
-    gaps_.erase(gaps_.begin());
-  }
-  gaps_.insert(gap_from({{}, gap.session, gap.last}), gap);
 }
 
 void Stamper::note_saved(const Key& key, Instant base, Stamp stamp) {
@@ -128,34 +101,26 @@ void Stamper::note_saved(const Key& key, Instant base, Stamp stamp) {
 }
 
 std::optional<Stamp> Stamper::fill_gap(const Key& key, Instant base, Stamp least) {
-  const auto found = gap_of(key);
-  if (found == gaps_.end()) return std::nullopt;
-  const Gap gap = *found;
-  const Stamp stamp = least > gap.below ? least : successor_of(gap.below, key.seq - gap.first);
-  if (stamp >= gap.above) return std::nullopt;
-  auto next = gaps_.erase(found);
-  if (key.seq < gap.last)
-    next = gaps_.insert(next, {key.session, key.seq + 1, gap.last, stamp, gap.above, base});
-  if (key.seq > gap.first) {
-    gaps_.insert(next, {key.session, gap.first, key.seq - 1, gap.below, stamp, gap.base_below});
-  }
+  const Gap* gap = gaps_.find(key);
+  if (gap == nullptr) return std::nullopt;
+  const Stamp stamp = least > gap->below ? least : successor_of(gap->below, key.seq - gap->first);
+  if (stamp >= gap->above) return std::nullopt;
+  gaps_.fill(key, base, stamp);
+  if (stamp > Stamp{base}) lifts_.add({base, stamp});
   return stamp;
 }
 
 void Stamper::forget_through(Instant seal) {
-  // Stamps rise with keys, so the gaps that are passed come first. Any other goes later.
-  const auto open =
-      std::ranges::find_if(gaps_, [&](const Gap& gap) { return gap.above.instant > seal; });
-  gaps_.erase(gaps_.begin(), open);
-  const auto is_open = [&](const Lift& lift) { return lift.stamp.instant > seal; };
-  lifts_.erase(lifts_.begin(), std::ranges::find_if(lifts_, is_open));
+  gaps_.forget_through(seal);
+  lifts_.forget_through(seal);
 }
 
 std::optional<Stamper::Tip> Stamper::tip() const {
   const std::optional<Key> greatest = seen_.greatest({});
   if (!greatest) return std::nullopt;
   const bool saved = any_saved_ && *greatest == latest({});
-  return Tip{*greatest, saved ? std::optional(stamp_) : std::nullopt};
+  if (!saved) return Tip{*greatest};
+  return Tip{*greatest, stamp_, base_of_latest() < stamp_.instant};
 }
 
 void Stamper::save_through(const Key& key, Stamp stamp) {
@@ -168,24 +133,54 @@ void Stamper::save_through(const Key& key, Stamp stamp) {
 
 void Stamper::pass_through(const Key& key) { seen_.cover(key); }
 
-void Stamper::inherit(const Key& key, Stamp stamp) {
-  seen_.cover(key);
-  // What precedes the first of another count is not known, so that leaves no gap.
-  const std::uint64_t next = next_seq_in_count_of(key);
-  if (stamp > stamp_ && key.seq > next && !is_automatic(key) && (next > 0 || !any_saved_)) {
-    open_gap({key.session, next, key.seq - 1, stamp_, stamp, base_});
-  } else if (const auto gap = gap_of(key); gap != gaps_.end()) {
-    // It was saved in a group that the sensor has left.
-    const Gap rest{key.session, key.seq + 1,    gap->last, std::max(gap->below, stamp),
-                   gap->above,  gap->base_below};
-    gaps_.erase(gap);
-    if (key.seq < rest.last) open_gap(rest);
+void Stamper::inherit(const Unsealed& unsealed) {
+  for (const Gap& gap : unsealed.gaps) gaps_.open(gap);
+  for (const Lift& lift : unsealed.lifts) lifts_.add(lift);
+}
+
+void Stamper::inherit(const SensorTail::Saved& saved) {
+  seen_.cover(saved.key);
+  gaps_.fill(saved.key, beginning_of_time, saved.stamp);
+  if ((saved.flags & flag::lifted) != 0) {
+    if ((saved.flags & flag::untimed) == 0) {
+      lifts_.add({instant_of(saved.time), saved.stamp});
+    } else if (saved.stamp > stamp_) {
+      note_untimed(instant_of(saved.time), saved.stamp);
+    }
   }
-  note_saved(key, beginning_of_time, stamp);
+  note_saved(saved.key, beginning_of_time, saved.stamp);
+}
+
+// A gap stays open only where every record that could lie in it is in view.
+void Stamper::inherit(std::span<const SensorTail::Saved> recent, Instant after,
+                      const SensorTail::Saved& latest) {
+  if (latest.stamp.instant <= after) recent = {&latest, 1};
+  const Stamp shown_to = recent.empty() ? Stamp{beginning_of_time} : recent.back().stamp;
+  if (shown_to < latest.stamp)
+    gaps_.forget_if([&](const Gap& gap) { return gap.above > shown_to; });
+  // The first may stand for earlier records, and says how far those have got only in its own count.
+  Stamp shown_from{beginning_of_time};
+  if (!recent.empty() && recent.front().stamp.instant <= after) {
+    shown_from = recent.front().stamp;
+    gaps_.forget_if([&](const Gap& gap) {
+      return gap.below < shown_from &&
+             !is_of_one_count({{}, gap.session, gap.first}, recent.front().key);
+    });
+  }
+  for (const SensorTail::Saved& saved : recent) {
+    const Key& key = saved.key;
+    const Count* count = others_.find(key);
+    const bool is_in_view =
+        !any_saved_ || continues(key) || (count != nullptr && count->last >= shown_from);
+    const std::uint64_t next = next_seq_in_count_of(key);
+    if (is_in_view && saved.stamp > stamp_ && key.seq > next && !is_automatic(key))
+      gaps_.open({key.session, next, key.seq - 1, stamp_, saved.stamp, base_});
+    inherit(saved);
+  }
 }
 
 void Stamper::inherit(const SensorTail& tail) {
-  if (tail.latest) inherit(tail.latest->key, tail.latest->stamp);
+  if (tail.latest) inherit(*tail.latest);
   for (const Count& count : tail.counts.kept) {
     if (continues(count.greatest)) seq_ = std::max(seq_, count.greatest.seq);
   }

@@ -3,9 +3,12 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "gateway/door/seen_keys.h"
+#include "gateway/live/gaps.h"
+#include "gateway/live/lifts.h"
 #include "wire/query.h"
 
 namespace freezeframe::gateway {
@@ -13,12 +16,26 @@ namespace freezeframe::gateway {
 // The least stamp above `stamp` that leaves room for `between` others.
 Stamp successor_of(Stamp stamp, std::uint64_t between = 0);
 
+// What orders a sensor's next records among its saved ones above some instant. Stored in notes.
+struct Unsealed {
+  std::vector<Gap> gaps;
+  std::vector<Lift> lifts;
+};
+
+// A sensor's stamper as it was at a move. The records that it tells of stay in the old group.
+struct Legacy {
+  Instant after;  // The instant of the move.
+  SensorTail tail;
+  Unsealed unsealed;
+};
+
 class Stamper {
  public:
   // The greatest key that has a verdict, with its stamp if it is the latest saved.
   struct Tip {
     Key key;
     std::optional<Stamp> stamp;
+    bool is_lifted = false;  // From an earlier instant.
   };
 
   const SeenKeys& seen() const { return seen_; }
@@ -45,12 +62,10 @@ class Stamper {
   void forget_through(Instant seal);
 
   // The base time up to which the sensor has reported without a gap.
-  Instant reported() const { return gaps_.empty() ? base_ : gaps_.front().base_below; }
+  Instant reported() const { return gaps_.first() != nullptr ? gaps_.first()->base_below : base_; }
 
   Instant latest_stamp() const { return stamp_.instant; }
-  bool has_gaps_past(Instant instant) const {
-    return std::ranges::any_of(gaps_, [&](const Gap& gap) { return gap.above.instant > instant; });
-  }
+  bool has_gaps_past(Instant instant) const { return gaps_.any_past(instant); }
 
   std::optional<Tip> tip() const;
 
@@ -58,42 +73,31 @@ class Stamper {
   void save_through(const Key& key, Stamp stamp);
   void pass_through(const Key& key);
 
-  // Takes in what earlier writers left. Give the saved records by rank, and then the tail.
-  void inherit(const Key& key, Stamp stamp);
+  // These take in what earlier writers left: first a move's legacy, then the group's recent
+  // records, and last the tails. A tail opens no gap, since it does not show what lies before it.
+  void inherit(const Unsealed& unsealed);
   void inherit(const SensorTail& tail);
 
-  // A saved record was lifted from this base time.
-  void note_lift(Instant base, Stamp stamp);
+  // `recent` is as in `Tails`, by rank, and may stop short of `latest`.
+  void inherit(std::span<const SensorTail::Saved> recent, Instant after,
+               const SensorTail::Saved& latest);
 
   // What a later writer needs to know.
   SensorTail tail(SensorId sensor) const;
+  Legacy legacy(SensorId sensor, Instant after) const {
+    return {after, tail(sensor), {gaps_.past(after), lifts_.past(after)}};
+  }
 
  private:
-  // Sequence numbers that were skipped, between two saved records.
-  struct Gap {
-    std::uint32_t session = 0;
-    std::uint64_t first = 0;
-    std::uint64_t last = 0;
-    Stamp below;
-    Stamp above;
-    Instant base_below;
-  };
-
-  // The last record that was lifted to an instant.
-  struct Lift {
-    Instant base;
-    Stamp stamp;
-  };
-
   Key latest(SensorId sensor) const { return {sensor, session_, seq_}; }
-  std::vector<Gap>::const_iterator gap_of(const Key& key) const;
   bool continues(const Key& key) const;
   bool is_ahead_in_another_count(const Key& key) const;
   std::uint64_t next_seq_in_count_of(const Key& key) const;
   Stamp last_through_session(std::uint32_t session) const;
   Stamp last_lift_through(Instant base) const;
-  std::vector<Gap>::const_iterator gap_from(const Key& key) const;
-  void open_gap(const Gap& gap);
+  Instant base_of_latest() const;
+  void note_untimed(Instant base, Stamp stamp);
+  void inherit(const SensorTail::Saved& saved);
   std::optional<Stamp> fill_gap(const Key& key, Instant base, Stamp least);
   void note_saved(const Key& key, Instant base, Stamp stamp);
 
@@ -104,8 +108,8 @@ class Stamper {
   std::uint32_t session_ = 0;
   bool any_saved_ = false;
 
-  std::vector<Gap> gaps_;  // By key.
-  std::vector<Lift> lifts_;
+  Gaps gaps_;
+  Lifts lifts_;
   Counts others_;  // It may also have an earlier state of the latest record's count.
   SeenKeys seen_;
 };
