@@ -74,8 +74,9 @@ def written_by(*releases: str) -> pytest.MarkDecorator:
     return pytest.mark.parametrize("old", archives, indirect=True, ids=releases)
 
 
-WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0")
-WITH_MOVES = written_by("5bf9aa5", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0")
+WITH_BUNDLES = "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.10.0"
+WITH_EXTRAS = written_by("0.2.0", "5bf9aa5", *WITH_BUNDLES)
+WITH_MOVES = written_by("5bf9aa5", *WITH_BUNDLES)
 
 
 def assert_answers(cluster: Cluster, file: Path) -> None:
@@ -99,7 +100,7 @@ def test_a_backup_of_format_2_is_restored(trio: Cluster, tmp_path: Path) -> None
     assert_answers(trio, folder / "stalled-answers.json")
 
 
-@pytest.mark.parametrize("release", ["0.7.0", "0.8.0"])
+@pytest.mark.parametrize("release", ["0.7.0", "0.8.0", "0.10.0"])
 def test_its_tier_is_restored(release: str, trio: Cluster, tmp_path: Path) -> None:
     shutil.unpack_archive(OLD_DATA / f"storage-{release}.tar.xz", folder := tmp_path / "old")
     trio("backup", "--check", url := f"file://{folder / 'tier'}")
@@ -176,7 +177,7 @@ def test_a_disk_from_before_the_upgrade_catches_up_after_a_power_loss(
     eventually(lambda: digests(old, stamp) == before)
 
 
-@written_by("0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0")
+@written_by(*WITH_BUNDLES)
 def test_its_bundle_verifies_against_the_store(old: Cluster) -> None:
     report = old.json("verify", "--bundle", old.dir / "bundle", "--json")
     assert report["store_checked"] and report["records"] > 1000

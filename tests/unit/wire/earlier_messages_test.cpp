@@ -33,7 +33,8 @@ TEST(EarlierMessages, MayOnlyGrowAtTheirEnds) {
 TEST(EarlierMessages, KeepEveryFieldInItsPlace) {
   std::string now;
   add_outline<Message>(now);
-  for (const char* file : {OLD_DATA "/messages-0.1.0", OLD_DATA "/messages-0.6.0"}) {
+  for (const char* file :
+       {OLD_DATA "/messages-0.1.0", OLD_DATA "/messages-0.6.0", OLD_DATA "/messages-0.10.0"}) {
     std::string old;
     std::getline(std::ifstream(file), old, '\0');
     ASSERT_FALSE(old.empty()) << file;
