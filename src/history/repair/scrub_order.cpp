@@ -13,6 +13,11 @@ FilePosition position_of(const LateRef& late) {
   return {late.logged.greatest, raw(late.file.name)};
 }
 
+NextFile at_its_position(const FileRef& file) {
+  const FilePosition own = position_of(file);
+  return {file, own, own, file.has_children() ? after_all_at(file.from) : own};
+}
+
 const std::vector<FileRef>& roots_of(const Base& base, FileKind kind) {
   return kind == FileKind::rollups ? base.rollups.roots : base.roots;
 }
@@ -29,7 +34,7 @@ std::optional<NextFile> first_after(const Tree& tree, const std::vector<FileRef>
     if (position_of(ref) <= position || !tree.base().keeps(ref)) continue;
     const auto children = ref.has_children() ? children_of(tree, ref) : std::nullopt;
     const auto child = children ? first_after(tree, *children, position) : std::nullopt;
-    return child.value_or(NextFile{ref, position_of(ref)});
+    return child.value_or(at_its_position(ref));
   }
   return std::nullopt;
 }
@@ -38,10 +43,11 @@ std::optional<NextFile> last_before(const Tree& tree, const std::vector<FileRef>
                                     FilePosition position) {
   for (const FileRef& ref : std::views::reverse(files)) {
     if (!tree.base().keeps(ref)) continue;
-    if (position_of(ref) < position) return NextFile{ref, position_of(ref)};
+    if (position_of(ref) < position) return at_its_position(ref);
     if (!ref.has_children() || ref.from >= position.through) continue;
     const auto children = children_of(tree, ref);
-    if (!children) return NextFile{ref, after_all_at(ref.from)};
+    if (!children)
+      return NextFile{ref, after_all_at(ref.from), position_of(ref), after_all_at(ref.from)};
     if (const auto child = last_before(tree, *children, position)) return child;
   }
   return std::nullopt;
@@ -63,7 +69,9 @@ std::optional<NextFile> next_late_file(Tree tree, ScrubOrder order, FilePosition
   std::vector<LateRef> left;
   const auto add = [&](const std::vector<LateRef>& files) {
     for (const LateRef& late : files) {
-      if (const FilePosition own = position_of(late); is_better(own, own)) next = {late.file, own};
+      const FilePosition own = position_of(late);
+      if (is_better(own, own))
+        next = {late.file, own, own, late.is_index() ? FilePosition{late.logged.least} : own};
     }
     const auto first = static_cast<std::ptrdiff_t>(left.size());
     std::ranges::copy_if(files, std::back_inserter(left), &LateRef::is_index);

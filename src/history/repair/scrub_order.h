@@ -36,6 +36,8 @@ constexpr std::string_view scrub_place_name = "scrub";
 struct NextFile {
   FileRef file;
   FilePosition position;  // To go on from.
+  FilePosition own = position;
+  FilePosition least = own;  // No file beneath it comes before this.
 };
 
 // The first file past `position`, in that order. An index that is in the tier, or cannot be read,

@@ -25,6 +25,8 @@ constexpr Duration sampling_burst = 4s;
 
 constexpr std::size_t log_step_bytes = 1 << 20;
 
+constexpr Duration rest_between_revisits = 3s;
+
 // Then the pass gets a step, so that it goes on even if files are written faster than this reads.
 constexpr int new_files_in_a_row_max = 3;
 
@@ -96,8 +98,8 @@ struct FileCheck {
   bool is_damaged = false;
 };
 
-FileCheck check_next_file(const Tree& tree, FileKind kind, ScrubOrder order, FilePosition from) {
-  FileCheck check{next_file(tree, kind, order, from)};
+FileCheck check_file_of(const Tree& tree, const std::optional<NextFile>& next) {
+  FileCheck check{next};
   if (!check.next || is_for_the_tier(tree.folder(), check.next->file)) return check;
   const FileRef& file = check.next->file;
   check.bytes = file.size;
@@ -151,7 +153,7 @@ Uptime Scrubber::on_turn(Now now) {
   const bool pass_goes_first = pass_is_due && new_files_in_a_row_ >= new_files_in_a_row_max;
   if (state_ == State::unplaced) {
     load_place();
-  } else if (!pass_goes_first && check_new_file(now)) {
+  } else if (!pass_goes_first && (check_new_file(now) || revisit(now))) {
     new_files_in_a_row_ = std::min(new_files_in_a_row_ + 1, new_files_in_a_row_max);
   } else if (pass_is_due) {
     new_files_in_a_row_ = 0;
@@ -227,7 +229,7 @@ void Scrubber::check_file(FileKind kind, ScrubOrder order) {
       Lane::upkeep,
       [tree = store_.tree(), folder = store_.folder, place = place_, kind, order]() mutable {
         FilePosition& position = place.position(kind, order);
-        const FileCheck check = check_next_file(tree, kind, order, position);
+        const FileCheck check = check_file_of(tree, next_file(tree, kind, order, position));
         if (check.next && !check.is_damaged) position = check.next->position;
         if (check.next) std::ignore = save_place(folder, place);
         return check;
@@ -248,14 +250,43 @@ void Scrubber::check_file(FileKind kind, ScrubOrder order) {
         const FileRef& file = check.next->file;
         if (check.is_damaged && store_.may_have_dropped(file, adoptions)) return;
         place_.position(kind, order) = check.next->position;
-        if (!check.is_damaged) return;
-        if (kind == FileKind::late) {
-          RARE_PATH("the scrubber finds a damaged file of the late log");
-        } else {
-          RARE_PATH("the scrubber finds a damaged file");
-        }
-        on_damaged_(file);
+        if (check.is_damaged) note_damage(kind, *check.next);
       });
+}
+
+void Scrubber::note_damage(FileKind kind, const NextFile& damaged) {
+  if (kind == FileKind::late) {
+    RARE_PATH("the scrubber finds a damaged file of the late log");
+  } else {
+    RARE_PATH("the scrubber finds a damaged file");
+  }
+  to_revisit_.insert({kind, {damaged.own.through, damaged.own.rank + 1}, damaged.least});
+  on_damaged_(damaged.file);
+}
+
+bool Scrubber::revisit(Now now) {
+  if (revisiting_.empty() && now.steady >= revisits_due_) {
+    revisiting_.assign(to_revisit_.begin(), to_revisit_.end());
+    to_revisit_.clear();
+  }
+  if (revisiting_.empty()) return false;
+  revisits_due_ = now.steady + rest_between_revisits;
+  state_ = State::busy;
+  store_.jobs.run(
+      Lane::upkeep,
+      [tree = store_.tree(), span = revisiting_.back()] {
+        const auto next = next_file(tree, span.kind, ScrubOrder::newest_first, span.next);
+        return next && next->own >= span.least ? check_file_of(tree, next) : FileCheck();
+      },
+      [this, adoptions = store_.adoptions](const FileCheck& check) {
+        pause_for(check.next ? time_for(check.bytes) : 0ns);
+        if (!check.next) return revisiting_.pop_back();
+        if (check.is_damaged && store_.may_have_dropped(check.next->file, adoptions)) return;
+        Revisit& span = revisiting_.back();
+        span.next = check.is_damaged ? check.next->least : check.next->position;
+        if (check.is_damaged) note_damage(span.kind, *check.next);
+      });
+  return true;
 }
 
 bool Scrubber::check_next_batches() {

@@ -3,6 +3,8 @@
 // a quiet group's, and a sample of a busy one's.
 #pragma once
 
+#include <set>
+
 #include "history/repair/scrub_order.h"
 #include "history/replica_store.h"
 
@@ -25,7 +27,18 @@ class Scrubber {
     paused,  // A job has just ended. The next turn starts the pause that it has earned.
   };
 
+  // The positions of a damaged file and of all beneath it. A merge may put other files there.
+  struct Revisit {
+    FileKind kind{};
+    FilePosition next;  // As a pass's.
+    FilePosition least;
+
+    auto operator<=>(const Revisit&) const = default;
+  };
+
   void load_place();
+  bool revisit(Now now);
+  void note_damage(FileKind kind, const NextFile& damaged);
   bool check_new_file(Now now);
   void go_on_with_pass(Now now);
   void check_file(FileKind kind, ScrubOrder order);
@@ -48,6 +61,12 @@ class Scrubber {
   // The new blocks that it has checked have used up their share of the time until then.
   Uptime samples_paid_at_ = long_ago;
   std::uint64_t unpaid_sample_bytes_ = 0;
+
+  // Damage is looked at again until it is mended. The repair's queue may have had no place for it,
+  // and only a mended index leads to the files beneath it.
+  std::set<Revisit> to_revisit_;
+  std::vector<Revisit> revisiting_;
+  Uptime revisits_due_ = long_ago;
 
   // After the files, a pass goes through the log by stream.
   StreamId stream_{};

@@ -77,6 +77,34 @@ TEST_F(Scrubbing, DamageBeneathTheCacheIsFoundAndMended) {
   EXPECT_EQ(rig->usage().trouble, "");
 }
 
+TEST_F(Scrubbing, AllThatIsBeneathALostIndexIsMendedWithoutAnotherPass) {
+  fill(1500);
+  const auto files = rig.disk.files();
+  const std::vector<std::string> paths = paths_with("group/history/");
+  ASSERT_GT(blocks().size(), 100);  // More than the repair's queue takes.
+  for (const std::string& path : paths) ASSERT_TRUE(rig.disk.remove(path));
+  rig.restart();
+  run_in_steps(10s);  // No peer answers.
+  rig.run_with({&peer}, 120s);
+  for (const std::string& path : paths) {
+    ASSERT_TRUE(rig.disk.files().contains(path)) << path;
+    EXPECT_EQ(rig.disk.files().at(path), files.at(path)) << path;
+  }
+  EXPECT_EQ(rig->usage().trouble, "");
+}
+
+TEST_F(Scrubbing, DamageThatFindsTheQueueFullIsNamedAgain) {
+  fill(1500);
+  const std::vector<FileRef> lost = blocks();
+  ASSERT_GT(lost.size(), 100);
+  for (const FileRef& block : lost) ASSERT_TRUE(rig.disk.remove(path_of(block)));
+  rig.restart();
+  run_in_steps(20s);  // No peer answers.
+  rig.run_with({&peer}, 60s);
+  const auto files = rig.disk.files();
+  for (const FileRef& block : lost) EXPECT_TRUE(files.contains(path_of(block)));
+}
+
 TEST_F(Scrubbing, TheNextStartSeesDamageToTheVoteThatTheCacheHid) {
   fill(100);
   rig->save_vote({1, 2, 3});
