@@ -11,8 +11,8 @@
 namespace freezeframe::storage {
 namespace {
 
-// Each costs a picture.
-constexpr std::size_t holds_described_max = 32;
+// Each costs a picture. An older hold has one only while some key may have been passed in it.
+constexpr std::size_t holds_described_whole = 32;
 
 // A key's neighbours are sought this far on either side.
 constexpr std::uint64_t neighbours_within = 1024;
@@ -30,6 +30,27 @@ KeyRuns with_neighbours(const KeyRuns& runs) {
     wide.back().count = last - wide.back().first.seq + 1;
   }
   return wide;
+}
+
+// Whether a picture with these keys shows that the key's count had yet to get to it.
+bool comes_after(const Key& key, const std::vector<Key>& latest) {
+  const auto last = std::ranges::lower_bound(latest, key.sensor, {}, &Key::sensor);
+  return last == latest.end() || last->sensor != key.sensor ||
+         (is_of_one_count(*last, key) && *last < key);
+}
+
+// A hold's latest key tells nothing if its count had passed all the keys by an earlier hold's end.
+void drop_superseded(std::vector<Key>& latest, const std::vector<Key>& earlier,
+                     const KeyRuns& keys) {
+  std::erase_if(latest, [&](const Key& key) {
+    const auto is_of_its_count = [&](const Key& other) {
+      return other.sensor == key.sensor && is_of_one_count(other, key);
+    };
+    const auto before = std::ranges::lower_bound(earlier, key.sensor, {}, &Key::sensor);
+    if (before == earlier.end() || !is_of_its_count(*before)) return false;
+    const auto above = std::ranges::upper_bound(keys, *before, {}, &KeyRun::last);
+    return above == keys.end() || !is_of_its_count(above->last());
+  });
 }
 
 // Stamps follow `seq`. So if a key was saved, and its count passed it within a hold, it is kept.
@@ -133,7 +154,7 @@ class KeySearch {
       list_expired(run, place, latest, runs);
       place += run.count;
     }
-    if (!runs.expired.empty()) TRY(describe_kept(runs.retained));
+    if (!runs.expired.empty()) TRY(describe_kept(runs.expired, runs.retained));
     if (!runs.retained.held.empty()) TRY(list_unjudged(runs));
     for (const SensorId sensor : sensors_left())
       std::ranges::copy(base.early_lapses_of(sensor), std::back_inserter(runs.retained.early));
@@ -326,15 +347,21 @@ class KeySearch {
     return take(conflicts, conflicts.rows_where([](std::size_t) { return true; }));
   }
 
-  Result<> describe_kept(Retained& retained) {
+  Result<> describe_kept(const KeyRuns& expired, Retained& retained) {
     retained.horizon = sources_.tree.base().expired_through();
+    KeyRuns older = keys_where(expired, [](const Key& key) { return !is_automatic(key); });
     for (const Hold& span : boost::adaptors::reverse(sources_.tree.base().kept)) {
       if (span.to == end_of_time) {
         retained.after = span.from;
-      } else if (retained.held.size() < holds_described_max) {
-        std::vector<Key> latest = TRY(keys_at(span.to));
-        retained.held.push_back({span, std::move(latest)});
+        continue;
       }
+      const bool is_whole = retained.held.size() < holds_described_whole;
+      std::vector<Key> latest;
+      if (is_whole || !older.empty()) latest = TRY(keys_at(span.to));
+      std::erase_if(older, [&](const KeyRun& run) { return comes_after(run.first, latest); });
+      if (retained.held.size() > holds_described_whole)
+        drop_superseded(retained.held.back().latest, latest, expired);
+      retained.held.push_back({span, std::move(latest)});
     }
     return {};
   }
@@ -342,7 +369,9 @@ class KeySearch {
   // They stay among the expired, or a gateway would not heed this group's holds for another's.
   Result<> list_unjudged(FoundRuns& runs) {
     KeyRuns left = runs.expired;
-    for (const Retained::Held& held : runs.retained.held) TRY(clear_by(held, left));
+    for (const Retained::Held& held : runs.retained.held) {
+      if (!held.latest.empty()) TRY(clear_by(held, left));
+    }
     runs.retained.unjudged =
         keys_where(runs.expired, [&](const Key& key) { return !contains(left, key); });
     return {};

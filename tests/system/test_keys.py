@@ -12,7 +12,8 @@ from pmu import RATE
 from python_package import freezeframe as ff
 from scripted_pmu import Counting, Scripted, data, magnitude, report_now
 from site_gateway import Gateway, final_records, late_log
-from usage import SECOND, MakeCluster, Record, now, record, rows, save, verdict, write
+from usage import (EXPIRED, MS, SECOND, MakeCluster, Record, Script, digests, now, record, rows,
+                   save, shifted, sleep_until, verdict, write)
 from wire import checksum
 
 
@@ -109,6 +110,30 @@ def test_a_late_record_under_a_hold_is_logged(trio: Cluster) -> None:
     save(trio, "relay", seq=3, time=now())
     time.sleep(12)
     assert verdict(trio, delayed) == "late"
+
+
+def test_a_backlog_is_logged_under_the_oldest_of_many_holds(trio: Cluster) -> None:
+    trio("dataset", "set", "live", "--lateness", "20s")
+    script = Script(trio)
+    script.save("relay", seq=1, time=(first := now()))
+
+    def at(seq: int) -> str:
+        return shifted(first, seq * MS)
+
+    missing = range(13, 413, 10)
+    sleep_until(at(420))
+    for seq in range(2, 420):
+        if seq not in missing:
+            script.save("relay", seq=seq, time=at(seq))
+    script.close()
+    for seq in missing:
+        trio("hold", "add", at(seq - 2), at(seq + 2), "--why", "an event")
+    trio("dataset", "set", "live", "--retention", "1s", "--lateness", "100ms", "--yes")
+    eventually(lambda: digests(trio, at(419)) == [EXPIRED] * 3)
+
+    answers = write(trio, *(record("relay", seq=seq, time=at(seq)) for seq in missing))
+
+    assert [each["status"] for each in answers] == ["late"] * len(missing)
 
 
 def test_a_frame_from_the_far_future_is_logged_under_a_retention(
