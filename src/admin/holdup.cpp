@@ -344,7 +344,12 @@ std::optional<Holdup> holdup_of_live(const Survey& survey, const Group& group,
     if (lag > expected) return held_by_gateway(group, *stream, last->silent_for, lag);
   }
   if (lag <= expected) return std::nullopt;
-  return held_by_member(group, status, best, stream->id);
+  if (!best.awaits_time) return held_by_member(group, status, best, stream->id);
+  return Holdup{.group = group.id,
+                .kind = Kind::clock,
+                .why = fmt::format("{} has just started, and its frontier moves once a reader or "
+                                   "a writer has confirmed its clocks",
+                                   describe_group(group.id))};
 }
 
 }  // namespace

@@ -56,6 +56,17 @@ struct Diagnose : testing::Test {
   Survey survey;
 };
 
+TEST_F(Diagnose, BlamesNoNodeWhileAGroupAwaitsItsFirstClient) {
+  set_lag(10s);
+  for (auto& [node, each] : survey.status[group]) {
+    each.config->streams[0].slot = clock_slot;
+    each.awaits_time = true;
+  }
+  const Holdup holdup = holdup_of(survey, survey.catalog->groups.at(group)).value();
+  EXPECT_EQ(holdup.kind, Holdup::Kind::clock);
+  EXPECT_TRUE(holdup.nodes.empty());
+}
+
 TEST_F(Diagnose, OneWrongClockOrOneDeadReplicaHoldsNothing) {
   replica(0).clock += 1h;
   EXPECT_FALSE(diagnosis().held_by);
