@@ -1,7 +1,6 @@
 """History that is damaged wherever it is kept."""
 
 from harness import Cluster, eventually
-from known_bugs import known_bug
 from nodes import dead
 from test_tier import flip_a_byte
 from tiers import Site, await_eviction, fill, local_blocks, site, troubles
@@ -30,7 +29,6 @@ def test_a_block_that_nobody_can_roll_up_does_not_stop_the_retention(trio: Clust
     eventually(lambda: digests(trio, written.end) == [EXPIRED] * 3)
 
 
-@known_bug("nothing after that object expires", fails_at="== EXPIRED")
 def test_a_damaged_object_does_not_stop_the_retention(site: Site) -> None:
     cluster = site.tiered(store := site.folder())
     written = fill(cluster)
@@ -38,4 +36,4 @@ def test_a_damaged_object_does_not_stop_the_retention(site: Site) -> None:
     for path in store.files():
         flip_a_byte(path)
     cluster(*ROLLUPS, expect=None)  # It is saved, though the tier may have trouble by now.
-    eventually(lambda: digest(cluster, written.end) == EXPIRED, 8)
+    eventually(lambda: digest(cluster, written.end) == EXPIRED)

@@ -192,7 +192,8 @@ Result<Bytes> GroupCopier::download(NodeId node, const storage::FileRef& ref) {
                        .file = file,
                        .offset = bytes.size(),
                        .ref = serialize(ref),
-                       .knows_held_rollups = true};
+                       .knows_held_rollups = true,
+                       .level = own_level};
     const FileChunk chunk = TRY(calls_.call<CopyMessage, FileChunk>(
         node, {copy_.id, ask}, timing::chunk_patience,
         [&](const FileChunk& each) { return each.serial == ask.serial; }));

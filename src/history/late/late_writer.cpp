@@ -134,6 +134,8 @@ Result<> LateWriter::add_new(LateEntries entries) {
 Result<> LateWriter::scan_for(const KeySet& keys, std::span<const LateRef> files,
                               const LateFile::Take& take) {
   for (const LateRef& ref : files) {
+    // Its entries would have expired, and a repeat of one of those is always taken.
+    if (ref.logged.greatest <= next_.horizon && is_left_alone(ref)) continue;
     LateFile file(sources_.tree, ref, sources_.caches->late);
     const Selection sensors = TRY(file.details())->outline.sensors_with(keys);
     if (sensors->empty()) continue;
@@ -192,7 +194,8 @@ Result<> LateWriter::store(LateEntries entries, bool shown) {
   std::uint64_t weight = weight_of(entries);
   for (std::size_t place = next_.late.files.size(); place-- > 0;) {
     const LateRef& file = next_.late.files[place];
-    if (file.shown != shown || file.carried || (file.sieve != 0) != old) continue;
+    if (file.shown != shown || file.carried || (file.sieve != 0) != old || is_left_alone(file))
+      continue;
     const bool small = !file.is_index() && file.file.size < file_values_max / 4 &&
                        (old ? file.weight <= shape_.late_file_weight / 16
                             : file.weight <= 2 * weight + shape_.late_file_weight / 64 &&
@@ -212,7 +215,8 @@ Result<> LateWriter::store_carried() {
   if (carried_.empty()) return {};
   LateEntries entries = std::exchange(carried_, {});
   for (std::size_t place = next_.late.files.size(); place-- > 0;) {
-    if (next_.late.files[place].carried) TRY(take_file(place, entries));
+    const LateRef& file = next_.late.files[place];
+    if (file.carried && !is_left_alone(file)) TRY(take_file(place, entries));
   }
   sort_and_thin(entries);
   TRY(write(entries, false));  // Those that a new hold needs.
@@ -293,7 +297,7 @@ void LateWriter::sort_and_thin(LateEntries& entries) {
 Result<> LateWriter::open_indexes_past_horizon() {
   std::vector<LateRef>& files = next_.late.files;
   for (auto file = files.begin(); file != files.end();) {
-    if (!file->is_index() || file->logged.least > next_.horizon) {
+    if (!file->is_index() || file->logged.least > next_.horizon || is_left_alone(*file)) {
       ++file;
       continue;
     }
@@ -313,7 +317,7 @@ std::vector<std::size_t> LateWriter::places_to_index(bool shown) const {
   for (std::size_t place = 0; place < files.size(); ++place) {
     const LateRef& file = files[place];
     if (file.shown == shown && file.logged.least > next_.horizon && file.sieve == 0 &&
-        !file.carried)
+        !file.carried && !is_left_alone(file))
       places.push_back(place);
   }
   places.resize(places.size() - std::min(places.size(), newest_files_unindexed));
@@ -352,8 +356,8 @@ Result<> LateWriter::sift() {
   TRY(open_indexes_past_horizon());
   std::vector<LateRef>& files = next_.late.files;
   for (;;) {
-    const auto due =
-        std::ranges::find_if(files, [&](const LateRef& file) { return is_due(file, next_); });
+    const auto due = std::ranges::find_if(
+        files, [&](const LateRef& file) { return is_due(file, next_) && !is_left_alone(file); });
     if (due == files.end()) return store_carried();
     RARE_PATH("late: a file is sifted");
     const bool shown = due->shown;

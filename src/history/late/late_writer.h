@@ -28,6 +28,10 @@ class LateWriter {
   // What is added may be in the files already, so even a conflict can be a repeat.
   void expect_overlap() { overlaps_ = true; }
 
+  // These cannot be read, and stay as they are, past the retention too. None is written off, since
+  // any entry may be its sensor's latest, and so belong in later pictures.
+  void leave_alone(std::span<const FileRef> files) { left_alone_ = files; }
+
   // Adds those of the next few blocks that were written before the group had revisions.
   Result<> add_from_blocks();
 
@@ -44,6 +48,9 @@ class LateWriter {
   std::vector<FileRef> dropped() const;
 
  private:
+  bool is_left_alone(const LateRef& file) const {
+    return std::ranges::count(left_alone_, file.file.name, &FileRef::name) > 0;
+  }
   Result<> open_indexes_past_horizon();
   std::vector<std::size_t> places_to_index(bool shown) const;
   Result<> add_new(LateEntries entries);
@@ -58,6 +65,7 @@ class LateWriter {
   Sources& sources_;
   Base& next_;
   const OnExpired on_expired_;
+  std::span<const FileRef> left_alone_;
   std::vector<FileRef> dropped_;
   LateEntries carried_;
   bool overlaps_ = false;

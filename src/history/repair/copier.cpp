@@ -122,10 +122,14 @@ void Copier::repair(const FileRef& file, bool in_tier) {
 }
 
 void Copier::note_damaged(const FileRef& file) {
-  if (damaged_.size() < damaged_max &&
-      std::ranges::find(damaged_, file.name, &FileRef::name) == damaged_.end()) {
-    damaged_.push_back(file);
-  }
+  if (std::ranges::count(damaged_, file.name, &FileRef::name) > 0) return;
+  if (damaged_.size() < damaged_max) return damaged_.push_back(file);
+  // Whoever found a file that gets no place names it again. The first may be under repair.
+  const auto turn = [this](const FileRef& each) {
+    return holds_up_retention(each) ? each.to : end_of_time;
+  };
+  FileRef& last = *std::ranges::max_element(damaged_.begin() + 1, damaged_.end(), {}, turn);
+  if (turn(file) < turn(last)) last = file;
 }
 
 std::string Copier::trouble() const {
@@ -236,10 +240,7 @@ void Copier::start_copy_step(Now now) {
 }
 
 void Copier::start_repair_step(Now now) {
-  while (!damaged_.empty() && !store_.base->keeps(damaged_.front())) damaged_.pop_front();
-  std::erase_if(damaged_in_tier_, [this](FileName name) {
-    return std::ranges::count(damaged_, name, &FileRef::name) == 0;
-  });
+  forget_what_is_mended();
   if (damaged_.empty() || peers_.empty() || now.steady < next_repair_) return;
   if (peers_asked_ < peers_.size()) {
     return download(peers_[peers_asked_++], damaged_.front(), timing::chunk_pause);
@@ -250,10 +251,16 @@ void Copier::start_repair_step(Now now) {
   std::rotate(damaged_.begin(), damaged_.begin() + 1, damaged_.end());
   // A peer may only have been too busy to send the file, so the asking never slows down.
   if (now.steady < next_copy_) return;
+  // The peers nearly always share a damaged object, and then no merge can help. But the retention
+  // waits to be sure of that.
+  const bool is_hopeless = damaged_in_tier_.size() == damaged_.size() &&
+                           std::ranges::none_of(damaged_, [this](const auto& file) {
+                             return holds_up_retention(file) && !is_beyond_repair(file);
+                           });
+  if (is_hopeless && now.steady < next_hopeless_copy_) return;
   RARE_PATH("no peer has a damaged file, so its base is asked for");
-  // The peers nearly always share a damaged object, and then no merge can help.
-  const bool is_hopeless = damaged_in_tier_.size() == damaged_.size();
-  next_copy_ = now.steady + (is_hopeless ? timing::repair_pause_max : repair_pause_);
+  next_copy_ = now.steady + repair_pause_;
+  next_hopeless_copy_ = now.steady + timing::repair_pause_max;
   begin({peers_[repair_merges_++ % peers_.size()], Purpose::repair});
   start_copy_step(now);
 }
@@ -263,6 +270,8 @@ void Copier::finish_download() {
   const bool complete = done.state() == Download::State::complete;
   patience_ = complete ? done.patience() : timing::retry_download_after;
   if (copy_ && done.state() == Download::State::silent) return stop_copy();
+  if (!copy_ && done.state() != Download::State::silent)
+    tried_[damaged_.front().name].asked.insert(done.peer());
   if (!complete && repairs() && copy_->lacking.empty() && done.take().empty()) {
     // E7. It gives no base while it fetches its own history, and no repair waits for that.
     missing_with_[copy_->peer] = {{beginning_of_time, end_of_time}};
@@ -316,8 +325,47 @@ void Copier::take_offer(Result<Base> offer, Now now) {
   copy_->plan.reset();
 }
 
+// A block does once some of it has outlived the retention, until that has its rollup. Any change of
+// the base may have to read a file of the late log.
+bool Copier::holds_up_retention(const FileRef& file) const {
+  const Base& base = *store_.base;
+  if (file.is_late()) return true;
+  return retention_.rollup() && !file.is_rollup() && file.to > base.rollups.through &&
+         file.from < retention_.expiry(std::max(store_.below_frontier(), base.at()));
+}
+
+bool Copier::is_beyond_repair(const FileRef& file) const {
+  const auto tried = tried_.find(file.name);
+  return tried != tried_.end() && std::ranges::all_of(peers_, [&](NodeId peer) {
+           return tried->second.merged.contains(peer);
+         });
+}
+
+// The peer has answered, and cannot give what the repair needs.
+void Copier::note_peer_cannot_help() {
+  for (const FileRef& file : copy_->plan->damaged) {
+    const auto tried = tried_.find(file.name);
+    if (holds_up_retention(file) && tried != tried_.end() &&
+        tried->second.asked.contains(copy_->peer))
+      tried->second.merged.insert(copy_->peer);
+  }
+}
+
+void Copier::forget_what_is_mended() {
+  while (!damaged_.empty() && !store_.base->keeps(damaged_.front())) damaged_.pop_front();
+  const auto is_mended = [this](FileName name) {
+    return std::ranges::count(damaged_, name, &FileRef::name) == 0;
+  };
+  std::erase_if(damaged_in_tier_, is_mended);
+  std::erase_if(tried_, [&](const auto& each) { return is_mended(each.first); });
+  std::vector<FileRef> left;
+  std::ranges::copy_if(damaged_, std::back_inserter(left),
+                       [this](const FileRef& file) { return is_beyond_repair(file); });
+  compactor_.set_beyond_repair(std::move(left));
+}
+
 // The damaged ones that have outlived the retention, and stay only for their rollups. With a tier
-// there are none, since its object may be sound, or be put back.
+// no merge writes one off, since its object may be put back.
 std::vector<FileRef> Copier::overdue_blocks() const {
   std::vector<FileRef> blocks;
   if (!retention_.rollup() || store_.remote) return blocks;
@@ -563,6 +611,7 @@ void Copier::on_file(const Result<>& saved) {
     copy_->offer.reset();
     copy_->lacking.clear();
   } else {
+    if (repairs() && !copy_->lacking.empty()) note_peer_cannot_help();
     stop_copy();
   }
 }

@@ -87,6 +87,10 @@ class Copier {
   void parse_offer(Bytes bytes);
   void take_offer(Result<Base> offer, Now now);
   std::vector<FileRef> overdue_blocks() const;
+  bool holds_up_retention(const FileRef& file) const;
+  bool is_beyond_repair(const FileRef& file) const;
+  void note_peer_cannot_help();
+  void forget_what_is_mended();
   bool do_without(const FileRef& file);
   Spans own_spans() const;
   bool would_lose(const Base& next) const;
@@ -122,11 +126,18 @@ class Copier {
   Uptime room_at_ = long_ago;
   std::deque<FileRef> damaged_;
   std::set<FileName> damaged_in_tier_;  // Of those.
-  std::size_t peers_asked_ = 0;         // For the first of `damaged_`.
+  // The peers that have answered for one of those, and that have since failed in a merge too.
+  struct Tried {
+    std::set<NodeId> asked;
+    std::set<NodeId> merged;
+  };
+  std::map<FileName, Tried> tried_;
+  std::size_t peers_asked_ = 0;  // For the first of `damaged_`.
   std::size_t repair_merges_ = 0;
   Duration repair_pause_ = timing::repair_pause;
   Uptime next_repair_ = long_ago;
   Uptime next_copy_ = long_ago;  // For a repair.
+  Uptime next_hopeless_copy_ = long_ago;
   std::map<NodeId, Instant> rollups_whole_from_;
   std::set<NodeId> lack_some_rollups_;  // Theirs cannot take the place of this replica's.
   Uptime next_rollups_ = long_ago;

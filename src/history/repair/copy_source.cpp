@@ -50,7 +50,10 @@ bool can_stay_in_tier(const AskChunk& ask, const ReplicaStore& store) {
 void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
   if (ask.file == current_base) {
     // U2. A `backup` before 0.8.0 could keep a base without some of the files that it lists.
-    if (!is_node(from) && !ask.knows_held_rollups) return send_(from, FileChunk{ask.serial});
+    // That of 0.8.0 leaves out the marks of lost spans, and asks just as those up to 0.10 do.
+    const bool is_too_old = !ask.knows_held_rollups ||
+                            (compactor_.has_given_up() && ask.level < FeatureLevel::release_0_11);
+    if (!is_node(from) && is_too_old) return send_(from, FileChunk{ask.serial});
     // The peer could not take this base, and pinning it would keep it from rising. The peer's own
     // stands while it asks again.
     if (ask.base > store_.base->at()) {

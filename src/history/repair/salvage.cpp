@@ -84,6 +84,7 @@ Result<Spans> sound_spans(const Folder& folder, const FileRef& block) {
   Spans spans;
   Result<TreeFile> file = TreeFile::open(folder, block);
   if (!file) return is_for_good(file.error()) ? Result<Spans>(spans) : fail(file.error());
+  if (block.has_children()) return Spans{span_of(block)};
   const std::vector<Instant>& starts = file->contents().slice_starts;
   bool follows_a_sound_one = false;
   for (std::size_t slice = 0; slice < starts.size(); ++slice) {

@@ -10,7 +10,7 @@ inline bool is_for_good(const Error& error) {
   return error.code == ErrorCode::damaged || error.code == ErrorCode::not_found;
 }
 
-// The spans of a block whose slices are sound.
+// The spans of a block whose slices are sound. An index is sound if it can list its children.
 Result<Spans> sound_spans(const Folder& folder, const FileRef& block);
 
 // What a parent would say of the block or index that has this name.

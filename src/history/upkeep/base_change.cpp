@@ -59,6 +59,7 @@ Result<> change_late_log(ChangeInputs& inputs, BaseChange& change) {
   LateWriter writer(inputs.shape, inputs.sources, next, [&](const LateEntries& expired) {
     inputs.lapses.note(expired.records, std::ranges::max(expired.logged), next);
   });
+  writer.leave_alone(inputs.beyond_repair);
   if (next.late.through < inputs.sources.tree.base().at()) {
     TRY(writer.add_from_blocks());
   } else {
@@ -71,13 +72,26 @@ Result<> change_late_log(ChangeInputs& inputs, BaseChange& change) {
   return {};
 }
 
-Result<BaseChange> change_rollups(Tree& tree, const RollupStep& step) {
+Result<BaseChange> change_rollups(Tree& tree, RollupStep step) {
   BaseChange change{tree.base(), TRY(Checkpoint::from(tree.base().checkpoint))};
   auto expired = roll_up(tree, step, change.checkpoint.latest.rows(), change.base.rollups);
   if (!expired && tree.damaged()) return BaseChange{.damaged = tree.damaged(), .postponed = true};
   change.dropped = TRY(std::move(expired));
   change.damaged = tree.damaged();
+  change.begun = std::move(step.begun);
   return change;
+}
+
+// What is made from a batch gets a checksum of its own, which would vouch for any bit that has
+// flipped in memory. So a copy that is spoilt gives way to the log's.
+void forget_spoilt_copies(std::vector<BatchRef>& batches) {
+  for (BatchRef& ref : batches) {
+    const std::shared_ptr<const Batch> kept = ref.kept.lock();
+    const Batch* copy = ref.recent ? &ref.recent->batch() : kept.get();
+    if (copy == nullptr || checksum_matches(*copy)) continue;
+    ref.recent.reset();
+    ref.kept.reset();
+  }
 }
 
 // A block that cannot be read has expired all the same.
@@ -168,6 +182,8 @@ Result<BaseChange> make_change(ChangeInputs& inputs) {
   Tree& tree = inputs.sources.tree;
   if (inputs.step.rollup) return change_rollups(tree, *inputs.step.rollup);
   BaseChange change{tree.base()};
+  for (auto* batches : {&inputs.sources.batches, &inputs.rejections})
+    forget_spoilt_copies(*batches);
   BatchReader reader;
   if (inputs.step.rewrite) {
     TRY(check_room(inputs));

@@ -38,6 +38,7 @@ struct ChangeInputs {
   bool live = false;
   std::vector<BatchRef> expiring;  // With records up to the new base, if their counts matter.
   bool indexes_late_log = false;
+  std::vector<FileRef> beyond_repair;  // No replica has a sound copy of these.
 };
 
 struct BaseChange {
@@ -46,6 +47,7 @@ struct BaseChange {
   std::optional<FileRef> damaged;
   std::vector<FileRef> dropped;  // Of the late log, or of the rollups.
   bool postponed = false;        // Nothing can be done until the damaged file is repaired.
+  std::shared_ptr<const BegunLeaf> begun;  // For the next step of the rollups.
 };
 
 // Puts an index over each full set of roots of one level. A damaged child or a full disk only

@@ -40,6 +40,7 @@ Compactor::Compactor(ReplicaStore& store, Retention& retention, NodeId self,
 void Compactor::configure(const Config& config) {
   const Settings& settings = config.settings;
   configured_ = true;
+  has_given_up_ = !config.given_up.empty();
   is_live_ = settings.kind == DatasetKind::live;
   turns_before_ =
       std::ranges::count_if(config.roster, [this](NodeId node) { return node < self_; });
@@ -97,9 +98,10 @@ std::optional<BaseStep> Compactor::plan_rollup(Instant limit) const {
   const Instant stable = std::max(store_.below_frontier(), base.at());
   const Instant horizon = std::min(retention_.rollup_expiry(stable), base.rollups.through);
   const auto step = [&](Duration every, Instant through) {
-    return BaseStep{base.at(), false, base.horizon,
-                    RollupStep{every, through, horizon, false, retention_.held_rollups(),
-                               rollup_reach_, rolls_up_late_, awaits_files_}};
+    return BaseStep{
+        base.at(), false, base.horizon,
+        RollupStep{every, through, horizon, false, retention_.held_rollups(), rollup_reach_,
+                   rolls_up_late_, awaits_files_, beyond_repair_, begun_leaf_}};
   };
   if (retention_.rollup_expiry(stable) == end_of_time && base.rollups.through > beginning_of_time)
     return BaseStep{base.at(), false, base.horizon,
@@ -304,6 +306,7 @@ void Compactor::build(const BaseStep& step) {
                       store_.frontier != end_of_time};
   inputs.shape.format = format_;
   inputs.indexes_late_log = indexes_late_log_;
+  inputs.beyond_repair = beyond_repair_;
   // Each slice repeats the picture, and such a block must be no larger than its log.
   if (is_cramped() && retention_.is_pressed()) inputs.shape.slice_records = shape_.block_bytes;
   if (step.to > base.at()) inputs.rejections = store_.index.with_rejections(step.to);
@@ -330,6 +333,7 @@ void Compactor::build(const BaseStep& step) {
                           rolled_last_ ? "the next rollup, and so the retention," : "the late log",
                           expiry_awaits_tier_ ? "the tier" : "a file to be repaired"));
         }
+        if (step.rollup) begun_leaf_ = step.rollup->ends_them ? nullptr : change->begun;
         Base& next = change->base;
         if (next.at() > store_.base->at()) {
           next.streams = store_.index.prefixes_through(next.at());

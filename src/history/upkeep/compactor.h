@@ -24,6 +24,12 @@ class Compactor {
   // E7. The base lists files that have yet to be fetched.
   void set_awaits_files(bool awaits) { awaits_files_ = awaits; }
 
+  // Files of which no peer has a sound copy either. The retention no longer waits for them.
+  void set_beyond_repair(std::vector<FileRef> files) { beyond_repair_ = std::move(files); }
+
+  // Whether a backup must know of the marks that a forced recovery leaves.
+  bool has_given_up() const { return has_given_up_; }
+
   // A peer can adopt only a base that is not beneath its own. A quiet group's may never get there
   // by itself, so this raises it to the present frontier.
   void raise_for_a_peer() { wanted_by_peer_ = store_.below_frontier(); }
@@ -114,6 +120,9 @@ class Compactor {
   ElbowRoom elbow_room_{store_};
   // Once a step of the rollups has found no room, the next covers only so long a span.
   std::optional<Duration> rollup_reach_;
+  std::shared_ptr<const BegunLeaf> begun_leaf_;
+  std::vector<FileRef> beyond_repair_;
+  bool has_given_up_ = false;
   bool is_live_ = false;
   std::ptrdiff_t turns_before_ = 0;       // The replicas that rewrite each block ahead of this one.
   Instant over_budget_at_ = end_of_time;  // The frontier, when the log outgrew its budget.

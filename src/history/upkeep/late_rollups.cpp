@@ -160,7 +160,10 @@ Result<> LateLeaves::for_each_due(Hold span, const Selection& sensors, const Tak
                               ? TimeSpan{std::max(file.logged.least, file.times().least),
                                          std::max(file.logged.greatest, file.times().greatest)}
                               : file.logged;
-    return dues.meets(span.from, span.to);
+    if (!dues.meets(span.from, span.to)) return false;
+    const bool is_lost = std::ranges::count(beyond_repair_, file.file.name, &FileRef::name) > 0;
+    has_left_out_ |= is_lost;
+    return !is_lost;
   };
   return for_each_late_file(tree_, tree_.base().late.files, may_have_any, [&](const LateRef& file) {
     return LateFile(tree_, file, details_)

@@ -37,8 +37,11 @@ class LateLeaves {
  public:
   // An earlier rollup that cannot be read fails the step only if it `awaits_files`. Otherwise the
   // entries that it could show to be repeats are not exact.
-  LateLeaves(Tree& tree, Duration every, bool awaits_files)
-      : tree_(tree), every_(every), awaits_files_(awaits_files) {}
+  LateLeaves(Tree& tree, Duration every, bool awaits_files, std::span<const FileRef> beyond_repair)
+      : tree_(tree), every_(every), awaits_files_(awaits_files), beyond_repair_(beyond_repair) {}
+
+  // Whether a file that is beyond repair may have had entries for the spans that were looked at.
+  bool has_left_out() const { return has_left_out_; }
 
   // It names such a rollup, if there was one.
   const Tree& earlier() const { return earlier_; }
@@ -63,6 +66,8 @@ class LateLeaves {
   Tree& tree_;
   const Duration every_;
   const bool awaits_files_;
+  const std::span<const FileRef> beyond_repair_;
+  bool has_left_out_ = false;
   Tree earlier_ = tree_;
   RolledUpKeys rolled_up_{earlier_};
   FileCache<LateDetails> details_;

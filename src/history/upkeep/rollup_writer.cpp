@@ -5,11 +5,22 @@
 
 #include "base/check.h"
 #include "history/blocks/index.h"
+#include "history/repair/salvage.h"
 #include "history/timing.h"
 #include "history/upkeep/late_rollups.h"
 #include "wire/quality.h"
 
 namespace freezeframe::storage {
+
+using Bands = std::map<SensorId, std::vector<RollupRow>>;
+
+struct BegunLeaf {
+  Hold span;
+  Duration every{};
+  Instant through;
+  Bands bands;
+};
+
 namespace {
 
 constexpr std::int64_t leaf_steps_max = 60;
@@ -21,6 +32,8 @@ constexpr std::size_t channels_at_once = 2048;
 // The log is not rewritten meanwhile, so a step ends with the leaf that passes either of these.
 constexpr std::size_t step_leaves_max = 64;
 constexpr std::uint64_t step_records_max = 4 << 20;
+// A leaf of one row may span hours, so a step reads only so many of its blocks.
+constexpr std::size_t step_blocks_max = 8;
 
 // The last of the rows, which is a new one unless that has this span and layout.
 RollupRow& row_for(std::vector<RollupRow>& rows, Hold span, const Layout& layout) {
@@ -83,6 +96,19 @@ Result<Instant> first_stamp_in(Tree& tree, Hold span) {
   return first;
 }
 
+// The spans of the step that those of its files which are beyond repair cannot give.
+Result<Spans> unreadable_spans(Tree& tree, const RollupStep& step, Instant from) {
+  Spans spans;
+  for (const FileRef& file : step.beyond_repair) {
+    if (file.is_late() || !meeting({from, step.through})(file)) continue;
+    const Result<Spans> sound = sound_spans(tree.folder(), file);
+    if (!sound) TRY(tree.blame(file, fail(sound.error())));
+    spans = either(spans, without({span_of(file)}, *sound));
+  }
+  if (!spans.empty()) RARE_PATH("the rollups pass over what no replica can read");
+  return spans;
+}
+
 Result<> save_root(TreeFileWriter& file, const Folder& folder, std::uint8_t level,
                    Rollups& rollups) {
   rollups.bytes += rollups.roots.emplace_back(TRY(file.save(folder, level, {}))).size;
@@ -93,7 +119,7 @@ class LeafWriter {
  public:
   LeafWriter(Tree& tree, const RollupStep& step, const Records& picture)
       : tree_(tree), every_(step.every), picture_(picture) {
-    if (step.with_late) late_.emplace(tree, every_, step.awaits_files);
+    if (step.with_late) late_.emplace(tree, every_, step.awaits_files, step.beyond_repair);
   }
 
   // So that an earlier rollup which it had to do without is repaired.
@@ -102,6 +128,7 @@ class LeafWriter {
   }
 
   std::uint64_t records() const { return records_; }
+  bool has_left_out_late_entries() const { return late_ && late_->has_left_out(); }
 
   // Plus infinity if the span has nothing to roll up. Call it before each `write`.
   Result<Instant> find_first(Hold span) {
@@ -109,10 +136,27 @@ class LeafWriter {
     return late_ ? std::min(saved, TRY(late_->find_first(span))) : saved;
   }
 
+  // Adds the next few blocks to the leaf.
+  Result<> add_some(BegunLeaf& leaf) {
+    std::size_t blocks = 0;
+    const Hold rest{leaf.through, leaf.span.to};
+    const auto add = [&](const FileRef& file, Block& block) -> Result<bool> {
+      TRY(add_block(block, leaf.span, {}, leaf.bands, rest.from));
+      leaf.through = std::min(file.to, rest.to);
+      return ++blocks < step_blocks_max;
+    };
+    if (TRY(tree_.walk(meeting(rest), add))) leaf.through = rest.to;
+    return {};
+  }
+
+  Result<> write(const BegunLeaf& leaf, Rollups& into) {
+    TreeFileWriter file = file_for(leaf.span);
+    TRY(put_bands(leaf.bands, file));
+    return save(file, into);
+  }
+
   Result<> write(Hold span, Rollups& into) {
-    TreeFileWriter file;
-    file.contents.from = span.from;
-    file.contents.to = span.to;
+    TreeFileWriter file = file_for(span);
     for (std::size_t row = 0; row < picture_.size();) {
       Selection sensors(std::in_place);
       for (std::size_t channels = 0; row < picture_.size() && channels < channels_at_once; ++row) {
@@ -121,30 +165,50 @@ class LeafWriter {
       }
       TRY(add_bands(span, sensors, file));
     }
+    return save(file, into);
+  }
+
+ private:
+  static TreeFileWriter file_for(Hold span) {
+    TreeFileWriter file;
+    file.contents.from = span.from;
+    file.contents.to = span.to;
+    return file;
+  }
+
+  Result<> save(TreeFileWriter& file, Rollups& into) {
     if (late_) records_ += TRY(late_->put_bands(file));
     return save_root(file, tree_.folder(), rollup_level, into);
   }
 
- private:
   Result<> add_bands(Hold span, const Selection& sensors, TreeFileWriter& file) {
-    std::map<SensorId, std::vector<RollupRow>> bands;
+    Bands bands;
     TRY(tree_.walk(meeting(span), [&](const FileRef&, Block& block) -> Result<bool> {
-      TRY(block.scan_runs(span.from, span.to, sensors, [&](const RunColumns& run) -> Result<> {
-        add_run(span, run, bands[run.sensor]);
-        return {};
-      }));
+      TRY(add_block(block, span, sensors, bands, span.from));
       return true;
     }));
+    return put_bands(bands, file);
+  }
+
+  Result<> put_bands(const Bands& bands, TreeFileWriter& file) {
     for (const auto& [sensor, rows] : bands) {
       if (!rows.empty()) put_rollup_band(file, sensor, rows);
     }
     return file.write_some(tree_.folder());
   }
 
-  void add_run(Hold span, const RunColumns& run, std::vector<RollupRow>& rows) {
+  // Both add the records of the leaf's `span` that are stamped `after` that instant.
+  Result<> add_block(Block& block, Hold span, const Selection& sensors, Bands& bands,
+                     Instant after) {
+    return block.scan_runs(after, span.to, sensors, [&](const RunColumns& run) -> Result<> {
+      add_run(span, after, run, bands[run.sensor]);
+      return {};
+    });
+  }
+
+  void add_run(Hold span, Instant after, const RunColumns& run, std::vector<RollupRow>& rows) {
     const std::size_t last = run.count_through(span.to);
-    for (std::size_t first = std::max(run.first_own(), run.count_through(span.from));
-         first < last;) {
+    for (std::size_t first = std::max(run.first_own(), run.count_through(after)); first < last;) {
       const Instant to = round_up(run.stamp(first), every_);
       const std::size_t end = std::max(first + 1, run.count_through(to));
       RollupRow& row =
@@ -196,12 +260,28 @@ Result<> write_parent(Tree& tree, std::span<const FileRef> children, std::uint8_
   return save_root(parent, tree.folder(), level, into);
 }
 
-Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, Rollups& rollups) {
+// Gives the instant up to which the rollups are made: the leaf's start, until it is whole.
+Result<Instant> go_on_with_leaf(LeafWriter& writer, Hold span, RollupStep& step, Rollups& rollups) {
+  const std::shared_ptr<const BegunLeaf> begun = std::exchange(step.begun, nullptr);
+  const bool goes_on = begun && begun->every == step.every && begun->span.from == span.from &&
+                       begun->span.to <= span.to;
+  BegunLeaf leaf = goes_on ? *begun : BegunLeaf{span, step.every, span.from};
+  TRY(writer.add_some(leaf));
+  if (leaf.through < leaf.span.to) {
+    step.begun = std::make_shared<const BegunLeaf>(std::move(leaf));
+    return span.from;
+  }
+  TRY(writer.write(leaf, rollups));
+  return leaf.span.to;
+}
+
+Result<> add_leaves(Tree& tree, RollupStep& step, const Records& picture, Rollups& rollups) {
   if (rollups.through == beginning_of_time) rollups.horizon = beginning_of_time;
   rollups.whole_from = std::min(rollups.whole_from, rollups.through);
   rollups.late_from = step.with_late ? std::min(rollups.late_from, rollups.through) : end_of_time;
   // Before the horizon only holds are left. Each takes a step of its own.
-  const Spans kept = common(tree.base().kept, {{rollups.through, step.through}});
+  const Spans kept = without(common(tree.base().kept, {{rollups.through, step.through}}),
+                             TRY(unreadable_spans(tree, step, rollups.through)));
   rollups.through = kept.empty() ? step.through : kept.front().from;
   if (kept.empty()) return {};
   auto [start, end] = kept.front();
@@ -217,11 +297,18 @@ Result<> add_leaves(Tree& tree, const RollupStep& step, const Records& picture, 
     RARE_PATH("records are rolled up");
     if (step.reach) end = std::min(end, round_up(first + *step.reach, step.every));
     rollups.through = std::min(round_up(first, span), end);
-    TRY(writer.write({std::max(from, round_up(first, span) - span), rollups.through}, rollups));
+    const Hold leaf{std::max(from, round_up(first, span) - span), rollups.through};
+    if (span > step.every) {
+      TRY(writer.write(leaf, rollups));
+      continue;
+    }
+    rollups.through = TRY(go_on_with_leaf(writer, leaf, step, rollups));
+    if (step.begun) break;
   }
-  rollups.covered = either(rollups.covered, {{start, rollups.through}});
+  if (start < rollups.through)
+    rollups.covered = either(rollups.covered, {{start, rollups.through}});
   const LateFiles& late = tree.base().late;
-  if (late.through < rollups.through)
+  if (late.through < rollups.through || writer.has_left_out_late_entries())
     rollups.late_from = std::max(rollups.late_from, rollups.through);
   for (const Hold& lacking : common(late.incomplete, {{start, rollups.through}}))
     rollups.late_from = std::max(rollups.late_from, lacking.to);
@@ -292,7 +379,7 @@ Result<> index_rollups(Tree& tree, Duration every, Rollups& rollups) {
   return {};
 }
 
-Result<std::vector<FileRef>> roll_up(Tree& tree, const RollupStep& step, const Records& picture,
+Result<std::vector<FileRef>> roll_up(Tree& tree, RollupStep& step, const Records& picture,
                                      Rollups& rollups) {
   if (step.every > 0ns) TRY(add_leaves(tree, step, picture, rollups));
   std::vector<FileRef> expired = let_go(tree, step, rollups);

@@ -8,6 +8,9 @@
 
 namespace freezeframe::storage {
 
+// The totals so far of a leaf that is too long for one job. A restart only begins it again.
+struct BegunLeaf;
+
 struct RollupStep {
   Duration every{};  // Zero if none are to be made.
   Instant through;   // The end of a leaf, at or beneath the base. It may stop at an earlier one.
@@ -17,6 +20,8 @@ struct RollupStep {
   std::optional<Duration> reach;  // It stops so long after its first record, even within a leaf.
   bool with_late = false;         // Every replica can read the bands of the late log.
   bool awaits_files = false;      // Earlier rollups that are missing are yet to be fetched.
+  std::vector<FileRef> beyond_repair;  // What cannot be read of these gets no rollup.
+  std::shared_ptr<const BegunLeaf> begun;
 };
 
 // Sixty steps, or fewer if they would pass a minute. Records outlive their retention by up to this.
@@ -32,8 +37,9 @@ std::vector<FormerRollup> ends_of_former_steps(std::vector<FormerRollup> former)
 
 // These block. The new files are durable when they return, but no base lists them yet.
 
-// `picture` has every sensor. Returns the files that have expired.
-Result<std::vector<FileRef>> roll_up(Tree& tree, const RollupStep& step, const Records& picture,
+// `picture` has every sensor. Returns the files that have expired. The next step goes on from
+// `step.begun`.
+Result<std::vector<FileRef>> roll_up(Tree& tree, RollupStep& step, const Records& picture,
                                      Rollups& rollups);
 
 // Puts a file over the roots of each span of the grid that `rollups.through` has passed. If one

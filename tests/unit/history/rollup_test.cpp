@@ -225,6 +225,62 @@ TEST_P(Rollup, ThatIsHeldIsNotLeftOutByABackupOfAnEarlierRelease) {
   EXPECT_TRUE(gets_the_base(true));
 }
 
+TEST_P(Rollup, IsGivenToNoBackupThatMayLeaveOutTheMarkOfALostSpan) {
+  const auto gets_the_base = [&](FeatureLevel level) {
+    rig.sent.clear();
+    const AskChunk ask{.needs_no_batches = true, .knows_held_rollups = true, .level = level};
+    rig->on_message(client_peer(1), ask, rig.now);
+    rig.run();
+    return !std::get<FileChunk>(rig.sent.at(0).second).bytes.empty();
+  };
+  live(2);
+  EXPECT_TRUE(gets_the_base({}));
+  traffic.config.given_up = {{.after = start, .through = start + 1ms}};
+  reconfigure();
+  EXPECT_FALSE(gets_the_base({}));
+  EXPECT_TRUE(gets_the_base(own_level));
+}
+
+// The log is rewritten only between steps.
+TEST_P(Rollup, OfALeafOfManyBlocksIsMadeInShortSteps) {
+  live(100);
+  Tree tree({&keeper.disk, "group/history"}, std::make_shared<Base>(base_of(keeper)));
+  const std::vector<FileRef> files = tree.list([](const FileRef&) { return true; }).value();
+  const auto blocks = std::ranges::count(files, 0, &FileRef::level);
+  const Checkpoint checkpoint = Checkpoint::from(tree.base().checkpoint).value();
+  RollupStep step{.every = 1h, .through = tree.base().at(), .horizon = beginning_of_time};
+  Rollups rollups;
+  int steps = 0;
+  for (; rollups.through < step.through; ++steps) {
+    ASSERT_LT(steps, blocks);
+    ASSERT_TRUE(roll_up(tree, step, checkpoint.latest.rows(), rollups));
+  }
+  EXPECT_GE(steps, blocks / 8);
+  EXPECT_GT(steps, 3);
+}
+
+TEST_P(Rollup, OfALeafOfManyBlocksHasEachRecordOnce) {
+  settings.retention.reset();
+  reconfigure();
+  live(100);
+  traffic.bring_abreast();
+  for (Rig* each : {&rig, &keeper}) traffic.feed(*each);
+  for (std::size_t stream = 0; stream < traffic.streams.size(); ++stream) {
+    const std::uint64_t number = traffic.streams[stream].size() + 1;
+    for (Rig* each : {&rig, &keeper}) {
+      ASSERT_TRUE((*each)->append(encode_batch(StreamId{stream + 1}, number, start + 3min, {})));
+      each->run();
+      (*each)->deliver(StreamId{stream + 1}, number);
+    }
+  }
+  settings.retention = 20ms;
+  settings.rollup = 1min;
+  reconfigure();
+  for (Rig* each : {&rig, &keeper}) each->settle_for(10s, start + 3min);
+  ASSERT_GT(rig->horizon(), start + 1min);
+  expect_same(rig, {start, start + 1min, 1});
+}
+
 TEST_P(Rollup, OfAnEarlierReleaseGivesWayToAPeers) {
   Rig other(NodeId{1});
   other.configure(traffic.config);
@@ -529,6 +585,49 @@ TEST_P(RollupOfDamage, WritesNothingOffWithinAHold) {
   retain(20ms);
   go_on(20s, {&second, &third});
   for (Rig* each : all) EXPECT_TRUE(base_of(*each).keeps(blocks[1].from, blocks[1].to));
+}
+
+TEST_P(RollupOfDamage, PassesAHeldBlockThatNoReplicaCanRead) {
+  for (Rig* each : all) flip_first_byte(*each, blocks.at(1));
+  settings.holds = {span_of(blocks[1])};
+  retain(20ms);
+  go_on(30s, {&second, &third});
+  for (Rig* each : all) {
+    EXPECT_GT((*each)->horizon(), blocks.back().to);
+    const Rollups rollups = rollups_of(*each);
+    const Spans holes = without({{start, rollups.through}}, rollups.covered);
+    ASSERT_EQ(holes.size(), 1);
+    EXPECT_EQ(holes[0].from, blocks[1].from);
+    EXPECT_LT(holes[0].to, blocks[1].to);
+    EXPECT_EQ(each->ask(SummaryQuery{start, round_up(blocks[5].to, every)}).error().code,
+              ErrorCode::expired);
+    expect_same(*each, {round_up(holes[0].to, every), round_down(blocks.back().to, every)});
+  }
+}
+
+TEST_P(RollupOfDamage, PassesAFileOfTheLateLogThatNoReplicaCanRead) {
+  traffic.config.level = own_level;
+  const std::vector<LateRef> late = base_of(rig).late.files;
+  const LateRef file = *std::ranges::find_if(late, &LateRef::shown);
+  for (Rig* each : all) flip_first_byte(*each, file.file);
+  retain(20ms);
+  go_on(30s, {&second, &third});
+  for (Rig* each : all) {
+    EXPECT_GT((*each)->horizon(), blocks.back().to);
+    EXPECT_THAT((*each)->usage().trouble, testing::HasSubstr(file_name(file.file.name)));
+    EXPECT_FALSE(rollups_of(*each).has_late_after(start));
+    expect_same(*each, {start, round_down(blocks.back().to, every)});
+  }
+}
+
+TEST_P(RollupOfDamage, PassesNoHeldBlockWhileAPeerIsAway) {
+  for (Rig* each : {&rig, &second}) flip_first_byte(*each, blocks.at(1));
+  settings.holds = {span_of(blocks[1])};
+  retain(20ms);
+  go_on(20s, {&second});
+  EXPECT_LE(rig->horizon(), blocks[1].to);
+  go_on(20s, {&second, &third});
+  expect_all_but({});
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RollupOfDamage, testing::Range<std::uint64_t>(1, 4));
