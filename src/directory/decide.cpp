@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/object_store.h"
 #include "base/overloaded.h"
+#include "base/version.h"
 #include "directory/health.h"
 #include "directory/hold_margins.h"
 #include "directory/labels.h"
@@ -501,8 +502,21 @@ Result<bool> fits_beside(const Catalog& catalog, const RestoreEntry& change, con
          (dataset == nullptr ? change.begins_at.has_value() : dataset->restoring == change.restore);
 }
 
+bool is_from_a_tier(const Edit& edit) {
+  const auto* put = std::get_if<PutDataset>(&edit);
+  return put != nullptr && !put->head.tier_sources.empty();
+}
+
 Result<Edits> edits_for(const Catalog& catalog, const RestoreEntry& change) {
   Entry entry = TRY(deserialize<Entry>(change.entry.span()));
+  // U2. That of 0.8.0 sees only a tier's first branch, and asks just as those up to 0.10 do.
+  if (change.level < FeatureLevel::release_0_11 &&
+      std::ranges::any_of(entry.edits, is_from_a_tier)) {
+    return fail(ErrorCode::unsafe,
+                "this `restore` may take an old cut of the tier for the latest. Use that of "
+                "release {}, which the nodes run",
+                release_version());
+  }
   bool fits =
       change.begins_at ? catalog.version == *change.begins_at : catalog.restoring == change.restore;
   if (!change.beside.empty()) fits = TRY(fits_beside(catalog, change, entry));

@@ -11,7 +11,7 @@ from clocks import own_clock
 from harness import Cluster, eventually
 from nodes import paused
 from python_package import freezeframe as ff
-from usage import MakeCluster, archived, picture, place, record, save, write
+from usage import MakeCluster, Script, archived, now, picture, place, record, save, write
 
 CHANNELS = [f"c{i}" for i in range(100)]
 
@@ -144,3 +144,21 @@ def test_a_rename_that_no_group_had_heard_of_does_not_stop_reads_after_a_restore
         restored("restore", "--from", tmp_path / "vault")
         assert picture(restored, cut["at"], *west) == before
         restored("dataset", "drop", "west", "--yes")
+
+
+def test_a_writer_that_dies_just_after_the_cut_leaves_no_gap_before_it(
+        trio: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+    trio("dataset", "set", "live", "--lateness", "3s")
+    script = Script(trio)
+    first = script.save("relay", time=now())
+    backup = trio.spawn("backup", "--to", vault := tmp_path / "vault", "--json")
+    for _ in range(6):  # Its seal trails these by the lateness, and so stays before the cut.
+        time.sleep(0.25)
+        script.write(record("relay", time=now()))
+    script.process.kill()
+    cut = json.loads(backup.communicate()[0])["datasets"][0]["at"]
+    new = make_cluster(groups=1)
+    new("restore", "--from", vault)
+
+    gaps = "gaps", first, cut, "--wait", "60s", "--format", "csv"
+    assert new(*gaps).stdout == trio(*gaps).stdout

@@ -5,6 +5,7 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
 from harness import Cluster
 from slow_links import PORTS_APART, carry, in_background
 from usage import MakeCluster, records_stored, save
@@ -13,8 +14,8 @@ FRAME_HEAD_SIZE = 5
 
 
 @contextlib.contextmanager
-def seeming_old(cluster: Cluster, node: int) -> Iterator[Path]:
-    """Gives a cluster file by which that node says that it runs 0.7.0."""
+def seeming_old(cluster: Cluster, node: int, old: str) -> Iterator[Path]:
+    """Gives a cluster file by which that node says that it runs the `old` release."""
     release = cluster("--version").stdout.strip().encode()
     host, port = cluster.address(node)
 
@@ -22,7 +23,7 @@ def seeming_old(cluster: Cluster, node: int) -> Iterator[Path]:
         with far.makefile("rb") as frames:
             while head := frames.read(FRAME_HEAD_SIZE):
                 payload = frames.read(int.from_bytes(head[1:], "little"))
-                near.sendall(head + payload.replace(release, b"0.7.0".ljust(len(release))))
+                near.sendall(head + payload.replace(release, old.encode().ljust(len(release))))
 
     def serve(listener: socket.socket) -> None:
         while True:
@@ -39,12 +40,13 @@ def seeming_old(cluster: Cluster, node: int) -> Iterator[Path]:
         yield file
 
 
+@pytest.mark.parametrize("old", ["0.7.0", "0.8.0", "0.10.0"])
 def test_a_restore_refuses_an_old_node_and_changes_nothing(
-        trio: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
+        old: str, trio: Cluster, make_cluster: MakeCluster, tmp_path: Path) -> None:
     save(trio, "bus")
     trio("backup", "--to", vault := tmp_path / "vault")
     new = make_cluster(groups=1)
-    with seeming_old(new, 1) as file:
+    with seeming_old(new, 1, old) as file:
         refused = new("restore", "--from", vault, "--cluster", file, expect=8)
-    assert "node 1 runs 0.7.0" in refused.stderr
+    assert f"node 1 runs {old}" in refused.stderr
     assert records_stored(new, save(new, "other")) == 1

@@ -20,6 +20,14 @@ std::vector<std::uint32_t> rows_kept(const Records& saved, const Cut& cut,
   return kept;
 }
 
+void note_first_after(Instant at, const Records& saved, FirstStamps& firsts) {
+  for (std::size_t row = 0; row < saved.size(); ++row) {
+    if (saved.stamp[row] <= at) continue;
+    Instant& first = firsts.try_emplace(saved.sensor[row], end_of_time).first->second;
+    first = std::min(first, saved.stamp[row]);
+  }
+}
+
 Result<> for_each_batch(const BackupFolder& folder, const GroupCopy& group,
                         const storage::Base& base, const std::function<Result<>(Batch)>& take) {
   std::map<StreamId, std::uint64_t> beneath;
@@ -126,6 +134,7 @@ Result<> count_moved(const BackupFolder& folder, const std::vector<const GroupCo
       if (counts != cut.moved.end())
         counts->second.add(Count{content.saved[row].key, content.saved[row].stamp});
     }
+    note_first_after(cut.at, content.saved, cut.first_of_moved);
     std::ranges::copy_if(left_out, std::back_inserter(cut.moved_left_out),
                          [&](const Key& key) { return cut.moved.contains(key.sensor); });
     return {};
@@ -140,6 +149,21 @@ Result<> count_moved(const BackupFolder& folder, const std::vector<const GroupCo
     for (auto& [sensor, counts] : cut.moved) counts.add(base.sensor_tails.counts(sensor));
   }
   return {};
+}
+
+Result<FirstStamps> first_left_out(const BackupFolder& folder, const GroupCopy& group,
+                                   const Cut& cut) {
+  // Those were taken from all the groups.
+  if (!cut.moved.empty()) return cut.first_of_moved;
+  FirstStamps firsts;
+  const storage::Base base = TRY(folder.load<storage::Base>(group.id, group.base));
+  TRY(for_each_batch(folder, group, base, [&](const Batch& batch) -> Result<> {
+    BatchContent content;
+    if (batch.greatest > cut.at) TRY(decode_batch(batch, content));
+    note_first_after(cut.at, content.saved, firsts);
+    return {};
+  }));
+  return firsts;
 }
 
 Result<> make_replica_files(const BackupFolder& folder, const GroupCopy& group, const Cut& cut,

@@ -16,6 +16,8 @@ struct Renumbering {
   }
 };
 
+using FirstStamps = std::map<SensorId, Instant>;
+
 // What is left out of the log.
 struct Cut {
   Instant at;               // Later records.
@@ -23,11 +25,16 @@ struct Cut {
   // A sensor that has moved is cut back in all its groups together.
   std::map<SensorId, Counts> moved;  // How far each has got without those records.
   std::vector<Key> moved_left_out;
+  FirstStamps first_of_moved;  // As `first_left_out`, for all the groups, if any sensor has moved.
 };
 
 // Fills in the cut for the sensors that `cut.moved` names, from all the groups of their dataset.
 Result<> count_moved(const BackupFolder& folder, const std::vector<const GroupCopy*>& groups,
                      Cut& cut);
+
+// Of each sensor's records that the cut leaves out.
+Result<FirstStamps> first_left_out(const BackupFolder& folder, const GroupCopy& group,
+                                   const Cut& cut);
 
 using FileSink = std::function<Result<>(SeedFile, ByteSpan)>;
 

@@ -32,9 +32,25 @@ constexpr Duration lead_max = 60s;
 
 // From the cut on, or from where its stream had stalled, every sensor that had a gateway is without
 // one.
-std::vector<Absence> absences_in(const Config& config, Instant cut) {
+std::vector<Absence> absences_in(const Config& config, Instant cut, Instant records_end,
+                                 const FirstStamps& left_out) {
   std::vector<Absence> absences;
   std::set<SensorId> cut_off;
+  // An absence is stored from a seal, and readers move its start to the sensor's last record in it.
+  // If the restore leaves that record out, the sensor was still heard when its records end.
+  const auto add = [&](const std::vector<SensorId>& sensors, const Hold& span) {
+    Absence silent{{}, span.from, std::min(span.to, cut)};
+    Absence heard{{}, std::max(span.from, records_end), silent.to};
+    for (const SensorId sensor : sensors) {
+      const auto first = left_out.find(sensor);
+      (first != left_out.end() && first->second <= span.to ? heard : silent)
+          .sensors.push_back(sensor);
+    }
+    for (Absence* each : {&silent, &heard}) {
+      if (!each->sensors.empty() && each->from < each->to) absences.push_back(std::move(*each));
+    }
+    if (span.to > cut) cut_off.insert(sensors.begin(), sensors.end());
+  };
   for (const Stream& stream : config.streams) {
     const Instant sealed = std::max(config.bound, stream.cut.seal);
     if (sealed >= cut) {
@@ -43,10 +59,7 @@ std::vector<Absence> absences_in(const Config& config, Instant cut) {
       absences.push_back({stream.claims, sealed});
     }
   }
-  protocol::for_each_absence(config, [&](const std::vector<SensorId>& sensors, const Hold& span) {
-    if (span.to > cut) cut_off.insert(sensors.begin(), sensors.end());
-    if (span.from < cut) absences.push_back({sensors, span.from, std::min(span.to, cut)});
-  });
+  protocol::for_each_absence(config, add);
   const auto add_until_record = [&](const std::vector<SensorId>& sensors, const Hold& span) {
     if (span.from < cut)
       absences.push_back({sensors, span.from, span.to > cut ? end_of_time : span.to, true});
@@ -175,13 +188,18 @@ class Restore {
       last.edits = {directory::PutDataset{std::move(head)}};
       outcome.datasets.front().name = beside_;
     }
-    TRY(admin_.change(
+    TRY(submit(
         RestoreEntry{.restore = id_, .entry = SharedBytes(serialize(last)), .beside = beside_}));
     await_labels(outcome);
     return outcome;
   }
 
  private:
+  Result<> submit(RestoreEntry change) {
+    change.level = own_level;
+    return admin_.change(std::move(change));
+  }
+
   // A change of labels that the backup's groups had not heard of gets its instant only now, and
   // reads wait for that. The restore is whole even if this gives up.
   void await_labels(const Outcome& outcome) {
@@ -242,7 +260,7 @@ class Restore {
     TRY(check_none_hides_sensors(present, status));
     TRY(choose_rosters(present, status));
     renumber_.offset = std::max(directory::next_group_id(present), free_group_id_);
-    return admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version});
+    return submit(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version});
   }
 
   // The first entry of a restore that was killed may yet arrive, and take the name first.
@@ -250,7 +268,7 @@ class Restore {
     TRY(check_name_is_free(present, beside_));
     if (present.find(beside_) != nullptr) {
       const Entry entry{.edits{drop_of(*TRY(directory::dataset_to_drop(present, beside_)))}};
-      TRY(admin_.change(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version}));
+      TRY(submit(RestoreEntry{id_, SharedBytes(serialize(entry)), present.version}));
     }
     renumber_.offset = std::max(directory::next_group_id(*admin_.cached()), free_group_id_) -
                        raw(rosters_.begin()->first);
@@ -315,7 +333,11 @@ class Restore {
     GroupStatus releases;
     for (const NodeId node : running)
       releases[node] = TRY(calls_.status(node, directory_group, AskStatus{.measures_room = true}));
-    TRY(check_have_level(FeatureLevel::release_0_8, releases));
+    // U1. The files may have any format that their group's level allowed.
+    FeatureLevel needed{};
+    for (const GroupCopy& group : backup_.manifest.groups)
+      needed = std::max(needed, group.config.level);
+    TRY(check_have_level(needed, releases));
     free_group_id_ =
         std::max(id_above_all_in(status), id_above_all_in({{directory_group, releases}}));
     if (running.size() < directory::roster_size) {
@@ -430,7 +452,7 @@ class Restore {
     RestoreEntry change{id_, SharedBytes(serialize(entry)), {}, true, beside_};
     if (!std::exchange(has_begun_, true) && !beside_.empty())
       change.begins_at = admin_.cached()->version;
-    return admin_.change(std::move(change));
+    return submit(std::move(change));
   }
 
   Result<Entry> keep_history(Outcome& outcome) const {
@@ -468,7 +490,7 @@ class Restore {
                               send_to_all);
   }
 
-  Config first_config_of(const GroupCopy& group) const {
+  Result<Config> first_config_of(const GroupCopy& group) const {
     const Dataset& dataset = restored_as(dataset_of(group.id).name);
     Config config = first_config(
         rosters_.at(group.id), directory::settings_for(dataset, renumber_(group.id)),
@@ -478,7 +500,11 @@ class Restore {
     config.forgotten = group.config.forgotten;
     config.revisions_from = group.config.revisions_from;
     config.given_up = group.config.given_up;
-    if (!dataset.archive) config.absences = absences_in(group.config, config.bound);
+    if (!dataset.archive) {
+      const Cut& cut = cuts_.at(dataset_of(group.id).name);
+      config.absences = absences_in(group.config, config.bound, cut.at,
+                                    TRY(first_left_out(*backup_.folder, group, cut)));
+    }
     config.absences_unknown = group.config.absences_unknown;
     protocol::pack_absences(config);
     if (loses_) config.bound = dataset.lost.back().through;
@@ -489,7 +515,7 @@ class Restore {
 
   Result<> start(const GroupCopy& group) {
     const GroupId id = renumber_(group.id);
-    const Create create{first_config_of(group)};
+    const Create create{TRY(first_config_of(group))};
     const Uptime deadline = steady_now() + timing::disk_patience;
     for (Nodes waiting = create.config.roster; !waiting.empty();
          std::this_thread::sleep_for(timing::poll_pause)) {
