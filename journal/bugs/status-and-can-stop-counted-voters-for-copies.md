@@ -14,3 +14,5 @@ A replica that limps keeps its vote until the newcomer has the history, if nobod
 **Cost.** `survives` is `nothing` in more states, and `SurvivesLess` fires in them.
 
 **Tests.** `ThreeReplicas.*`, and `test_fetching_newcomers.py` for the drain.
+
+**What the fix missed.** An independent test found two more. A newcomer that only listed a span counted as its second copy (`ThreeReplicas.NeedItWhileANewcomerOnlyListsTheSpan`). And `drain` let go of a node whose only copy was in a folder that it had set aside (`test_taking_history_back.py`). While no replica has some history, no drain now ends.

@@ -1,5 +1,6 @@
 #include "admin/can_stop.h"
 
+#include "admin/diagnosis.h"
 #include "admin/holdup.h"
 #include "directory/ability.h"
 #include "directory/topology.h"
@@ -31,9 +32,8 @@ std::string describe(const directory::Shortfall& shortfall, const std::string& g
       break;
   }
   return fmt::format(
-      "the other replicas of {} have deleted its history from {} to {}; they fetch it once it has "
-      "a hold",
-      group, format_instant(shortfall.span.from), format_instant(shortfall.span.to));
+      "the other replicas of {} have deleted its history {}; they fetch it once it has a hold",
+      group, describe_history(shortfall.span));
 }
 
 std::optional<std::string> obstacle_in(const Group& group, const GroupStatus& all,

@@ -9,6 +9,7 @@
 #include "admin/sensor_listing.h"
 #include "admin/timing.h"
 #include "base/fail.h"
+#include "directory/ability.h"
 #include "directory/placement.h"
 #include "directory/replacements.h"
 #include "directory/vacancy.h"
@@ -588,16 +589,27 @@ std::optional<ShortSpan> short_span_of(const Group& group, const GroupStatus& st
     found.span = {std::min(found.span.from, spans.front().from),
                   std::max(found.span.to, spans.back().to)};
   }
-  return found.fetching.empty() ? std::nullopt : std::optional(found);
+  if (found.fetching.empty()) return std::nullopt;
+  const directory::Abilities replicas = directory::abilities_of(status, group.roster);
+  const auto is_sole_keeper = [&](NodeId node) {
+    const auto shortfall = directory::shortfall_without(replicas, {node});
+    return shortfall && shortfall->cause == directory::Shortfall::Cause::deleted;
+  };
+  if (found.copies > 1 && std::ranges::any_of(group.roster, is_sole_keeper)) found.copies = 1;
+  return found;
+}
+
+std::string describe_history(const Hold& span) {
+  const std::string since =
+      span.from > beginning_of_time ? "from " + format_instant(span.from) + " " : "";
+  return since + "up to " + format_instant(span.to);
 }
 
 std::string describe_short_span(GroupId group, const ShortSpan& of) {
-  const std::string since =
-      of.span.from > beginning_of_time ? "from " + format_instant(of.span.from) + " " : "";
   return fmt::format(
-      "the history of {} {}up to {} has {} of 3 copies, until {} {} fetched it{}",
-      describe_group(group), since, format_instant(of.span.to), of.copies,
-      describe_nodes(of.fetching), of.fetching.size() > 1 ? "have" : "has",
+      "the history of {} {} has {} of 3 copies, until {} {} fetched it{}", describe_group(group),
+      describe_history(of.span), of.copies, describe_nodes(of.fetching),
+      of.fetching.size() > 1 ? "have" : "has",
       of.copies > 0 ? "" : ". Start the nodes that had it, and delete nothing from their disks");
 }
 

@@ -16,6 +16,7 @@ struct ShortSpan {
 };
 
 std::optional<ShortSpan> short_span_of(const Group& group, const GroupStatus& status);
+std::string describe_history(const Hold& span);
 std::string describe_short_span(GroupId group, const ShortSpan& of);
 
 struct GroupDiagnosis {

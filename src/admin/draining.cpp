@@ -48,8 +48,8 @@ Result<std::size_t> count_groups_fetching_from(Admin& admin, const Survey& surve
     const GroupStatus former = admin.ask_replicas({{id, Nodes(nodes.begin(), nodes.end())}},
                                                   AskStatus{}, timing::answer_wait)[id];
     const auto has_a_copy = [](const auto& each) { return each.second.intact; };
-    const bool may_have_the_last = span->copies == 0 && former.size() < nodes.size();
-    if (!moved.contains(id) && !may_have_the_last && std::ranges::none_of(former, has_a_copy))
+    // If no replica has it, any node may, if only in a folder that it has set aside.
+    if (span->copies > 0 && !moved.contains(id) && std::ranges::none_of(former, has_a_copy))
       continue;
     const auto is_full = [&](NodeId node) { return survey.status.at(id).at(node).full; };
     if (span->copies == 0 || std::ranges::any_of(span->fetching, is_full))

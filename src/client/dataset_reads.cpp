@@ -362,7 +362,9 @@ std::future<Result<Instant>> DatasetReads::end_of_archive(const ReadOptions& opt
 
 std::future<Result<Answer>> DatasetReads::ask(const Question& question,
                                               const ReadOptions& options) {
-  return launch<Answer>([&](auto done) { loops.dispatch({{question, terms_of(options), done}}); });
+  return launch<Answer>([&](auto done) {
+    gatherer.ask_further({{question, terms_of(options), done}});
+  });
 }
 
 Result<Answer> DatasetReads::await(std::future<Result<Answer>> asked, Instant at) const {

@@ -23,11 +23,12 @@ bool is_clock_behind(const ReplicaStatus& replica) {
           replica.clock + 2 * settings.max_skew < replica.frontier);
 }
 
-// Those that the leavers have, and the others have deleted.
+// Those that the leavers have, and the others have deleted. One that is fetching may only list
+// them.
 Spans kept_only_by(const Abilities& replicas, const Nodes& leavers) {
   Spans nowhere_else{{beginning_of_time, end_of_time}};
   for (const auto& [node, replica] : replicas) {
-    if (replica.answers && !contains(leavers, node))
+    if (replica.has_fetched && !contains(leavers, node))
       nowhere_else = storage::common(nowhere_else, replica.deleted);
   }
   Spans kept;

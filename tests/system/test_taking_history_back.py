@@ -65,6 +65,7 @@ def test_after_a_forced_recovery_on_a_newcomer(make_cluster: MakeCluster) -> Non
     eventually(lambda: digest(cluster, first, wait="1s") == first_answer)
     assert digest(cluster, second, wait="1s") == UNAVAILABLE
     assert (cluster.data_dir(3) / "group-1.former-1").exists()
+    assert "0 of 3 copies" in cluster("drain", 3, expect=5).stderr
 
     start_nodes(cluster, 4)
     eventually(lambda: digest(cluster, second, wait="1s") == second_answer)

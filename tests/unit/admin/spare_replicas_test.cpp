@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/can_stop.h"
+#include "admin/diagnosis.h"
 #include "admin/spread_report.h"
 
 namespace freezeframe {
@@ -78,6 +79,14 @@ TEST_F(ThreeReplicas, NeedTheOnlyOneThatKeepsASpan) {
   replica(2).config->settings.holds.clear();
   replica(2).keeping->inventory->without_records.clear();
   expect_to_need_node_2("have deleted");
+}
+
+TEST_F(ThreeReplicas, NeedItWhileANewcomerOnlyListsTheSpan) {
+  replica(1).keeping->inventory->without_records = {{beginning_of_time, now - 5h}};
+  replica(0).keeping->unfetched = {{beginning_of_time, now - 1s}};
+  expect_to_need_node_2("have deleted its history up to");
+  for (auto& [node, each] : survey.status[group]) each.intact = true;
+  EXPECT_EQ(short_span_of(survey.catalog->groups.at(group), survey.status[group])->copies, 1);
 }
 
 TEST_F(ThreeReplicas, CannotSpareAnotherBesideOneWhoseClockIsBehind) {

@@ -189,6 +189,38 @@ TEST_F(StrandedNewcomer, GetsTheRestFromAPeerThatHasAll) {
   fetch_from({&first});
 }
 
+// Its source had deleted the oldest records, which the other peer still has.
+struct NewcomerWithAShorterBase : Newcomer {
+  NewcomerWithAShorterBase() {
+    Config brief = traffic.config;
+    ++brief.settings.version;
+    brief.settings.retention = first->settled() - Traffic::start - 100ms;
+    first.configure(brief);
+    for (int steps = 0; steps < 100 && first->horizon() <= Traffic::start; ++steps) {
+      traffic.grow(2);
+      for (Rig* rig : {&first, &second}) {
+        traffic.feed(*rig);
+        rig->run(100ms);
+      }
+    }
+    traffic.config.settings.version = brief.settings.version + 1;
+    for (Rig* rig : {&first, &second, &newcomer}) rig->configure(traffic.config);
+    newcomer->learn(traffic.config.settings, {first.node, second.node});
+  }
+};
+
+TEST_F(NewcomerWithAShorterBase, ListsTheOthersSpanBeforeItFetchesTheFiles) {
+  ASSERT_GT(first->horizon(), Traffic::start);
+  take_base();
+  newcomer->copy_spans(second.node, {{beginning_of_time, first->horizon()}}, end_of_time, true);
+  newcomer.run_with({&first, &second}, 2s);
+  EXPECT_TRUE(newcomer->missing_of({Traffic::start, first->horizon()}, false).empty());
+  const Result<QueryAnswer> oldest = newcomer.ask(DigestQuery{Traffic::start + 20ms});
+  ASSERT_FALSE(oldest);
+  EXPECT_EQ(oldest.error().code, ErrorCode::unavailable);
+  fetch_from({&first, &second});
+}
+
 struct NewcomerWithUnlikePeers : Newcomer {
   NewcomerWithUnlikePeers() : Newcomer(HistoryShape::tiny().block_bytes * 3 / 2) {}
 };
