@@ -13,3 +13,5 @@
 **Cost.** After a loss of its majority the directory has a writer half a second later. A vacancy is forgotten if all the group's replicas restart while the writer changes, or if there is no writer for a minute.
 
 **Tests.** `ASecondGroup.KeepsItsDirectorysWriterWhileAnotherLinkFlaps`, `HasThreeVotersThoughTheWriterKeepsChanging` and `TakesANodeBackUnderTheNextWriter`.
+
+**What the fix broke.** An independent test let a node take its place back, replaced it by hand with the same spare, and changed the writer. The replicas still told of the vacancy, so the replacement was undone. A replica now forgets a vacancy once the stand-in has left its roster. `StaysWhereAnOperatorPutsItOnceAVacancyHasEnded` has the case.

@@ -260,14 +260,26 @@ void HostedGroup::on_group_message(Peer from, GroupMessage&& message, Now now) {
     if (const protocol::CrashNote* note = parts_->replica.note_before_force())
       put_crash_note(*note);
   }
+  if (is_one_of<AskStatus>(message)) forget_an_ended_vacancy();
   if (const auto* ask = std::get_if<AskStatus>(&message); ask != nullptr && is_node(from)) {
     // It is told again in each round, so a writer that dies does not leave it waiting.
     const Duration wait =
         std::clamp<Duration>(ask->history_can_wait, 0ns, 3 * directory::timing::quiet_interval_max);
     parts_->history->put_off_backfill(now.steady + wait);
-    if (ask->vacancy) std::tie(vacancy_, told_of_vacancy_at_) = std::tie(ask->vacancy, now.steady);
+    if (ask->vacancy) {
+      vacancy_was_filled_ &= vacancy_ && vacancy_->filled_by == ask->vacancy->filled_by;
+      std::tie(vacancy_, told_of_vacancy_at_) = std::tie(ask->vacancy, now.steady);
+    }
   }
   parts_->replica.on_message(from, std::move(message), now);
+}
+
+// Should the stand-in join again, it is by somebody's choice, which no later writer may undo.
+void HostedGroup::forget_an_ended_vacancy() {
+  const Config* config = parts_->replica.state().latest();
+  if (!vacancy_ || config == nullptr) return;
+  const bool is_filled = contains(config->replicas(), vacancy_->filled_by);
+  if (std::exchange(vacancy_was_filled_, is_filled) && !is_filled) vacancy_.reset();
 }
 
 void HostedGroup::answer_as_dropped(Peer from, const GroupMessage& message) const {

@@ -103,6 +103,7 @@ class HostedGroup final : private Store::Listener {
   void on_synced() override { synced_ = true; }  // The turn that follows looks at the store.
   void on_failed(const Error& error) override;
 
+  void forget_an_ended_vacancy();
   void answer_as_dropped(Peer from, const GroupMessage& message) const;
   void refuse_stranger(Peer from, const Message& message) const;
   void forget_drop();
@@ -138,6 +139,7 @@ class HostedGroup final : private Store::Listener {
   Uptime probe_at_ = long_ago;
   std::optional<VacantPlace> vacancy_;
   Uptime told_of_vacancy_at_ = long_ago;
+  bool vacancy_was_filled_ = false;
   std::shared_ptr<void> alive_ = std::make_shared<char>();
 };
 

@@ -124,6 +124,18 @@ TEST_F(ASecondGroup, TakesANodeBackUnderTheNextWriter) {
   EXPECT_TRUE(gets_voters(first, 10s)) << directory.describe();
 }
 
+TEST_F(ASecondGroup, StaysWhereAnOperatorPutsItOnceAVacancyHasEnded) {
+  directory.node(3).kill();
+  ASSERT_TRUE(gets_voters(with_the_spare, 8s));
+  directory.node(3).start();
+  ASSERT_TRUE(gets_voters(first, 10s));
+  directory.world().run_for(2s);
+  ASSERT_TRUE(directory.change(ReplaceReplica{group, NodeId{3}, NodeId{6}}));
+  ASSERT_TRUE(gets_voters(with_the_spare, 5s));
+  change_the_writer();
+  EXPECT_FALSE(gets_voters(first, 10s));
+}
+
 TEST_F(ASecondGroup, ReplacesANodeThatLimpsAndDoesNotCountItMeanwhile) {
   directory.node(3).job_time_max = 400ms;
   directory.world().run_for(15s);
