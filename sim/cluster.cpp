@@ -200,6 +200,15 @@ bool Cluster::caught_up(NodeId node) {
   });
 }
 
+bool Cluster::is_named(NodeId node) {
+  return std::ranges::all_of(checkers_, [&](const auto& entry) {
+    const Config& config = entry.second.latest();
+    const std::optional<Hosted> found = hosted(node, entry.first);
+    return !contains(config.replicas(), node) ||
+           (found && has_name(config.names, node, found->replica->state().incarnation));
+  });
+}
+
 bool Cluster::has_history(NodeId node, GroupId group) {
   const auto subject = answering(node, group);
   return subject && subject->history->keeping().unfetched.empty();
@@ -227,6 +236,13 @@ std::function<bool()> Cluster::audit(NodeId node, GroupId group) {
     }
     return *passed;
   };
+}
+
+void Cluster::put_off_history(NodeId node, Duration time) {
+  for (const auto& [group, checker] : checkers_) {
+    if (const auto found = hosted(node, group))
+      found->history->put_off_backfill(this->node(node).now().steady + time);
+  }
 }
 
 void Cluster::excuse_disk(NodeId node) {

@@ -236,8 +236,9 @@ class Run {
 
   void demand_every_replica() {
     demand("every replica", [this] {
-      return std::ranges::all_of(
-          cluster_.nodes(), [this](Process* node) { return cluster_.caught_up(*node->node()); });
+      return std::ranges::all_of(cluster_.nodes(), [this](Process* node) {
+        return cluster_.caught_up(*node->node()) && cluster_.is_named(*node->node());
+      });
     });
   }
 
@@ -249,6 +250,8 @@ class Run {
     const bool may_lose_records = dynamic_cast<BatchWriters*>(workload_.get()) != nullptr;
     if (may_lose_records && world_.random().one_in(3)) {
       loss.force_with_a_majority();
+    } else if (may_lose_records && world_.random().one_in(2)) {
+      if (!loss.force_on_a_newcomer()) return;
     } else {
       if (!loss.force_a_recovery(may_lose_records && !world_.random().one_in(3))) return;
       demand_progress("after a forced recovery");

@@ -138,6 +138,49 @@ bool SiteLoss::force_a_recovery(bool may_be_stale) {
   return true;
 }
 
+bool SiteLoss::force_on_a_newcomer() {
+  constexpr GroupId group{0};
+  // As from the directory's writer. History comes back only from a copy that has the group's life.
+  constexpr Life life{77};
+  Process& writer = *cluster_.nodes().front();
+  writer.post([&writer, roster = latest().roster] {
+    for (const NodeId node : roster) writer.send(peer_of(node), {group, AskStatus{}, life});
+  });
+  world_.run_for(protocol::timing::presence);
+  const auto is_fit = [&] {
+    return replicas_are_level() && std::ranges::all_of(latest().roster, [&](NodeId node) {
+             return cluster_.status(node, group)->life == life;
+           });
+  };
+  if (!world_.run_until(is_fit, 300ms)) return false;
+  choose_survivor();
+  Nodes others;
+  for (Process* node : cluster_.nodes()) {
+    if (!contains(site_, *node->node())) others.push_back(*node->node());
+  }
+  const NodeId newcomer = others[0];
+  world_.note("{} dies, and {} is to survive the other two", show(site_[2]), show(newcomer));
+  cut_power_of(cluster_.node(site_[2]));
+  cluster_.replace(group, site_[2], newcomer, true);
+  const auto votes = [&] {
+    cluster_.put_off_history(newcomer, 10s);
+    return !cluster_.amending() && cluster_.answering(newcomer, group) &&
+           cluster_.status(newcomer, group)->role == ReplicaStatus::Role::member;
+  };
+  REQUIRE(world_.run_until(votes, 10s), "stuck: waited in vain for a newcomer\n{}",
+          cluster_.survey());
+  if (!cluster_.has_history(newcomer, group)) RARE_PATH("sim: a recovery on a bare newcomer");
+  cluster_.checker(group).on_stale_survivor();
+  for (const NodeId node : site_) {
+    cut_power_of(cluster_.node(node));
+    cluster_.excuse_disk(node);
+  }
+  cluster_.excuse_disk(newcomer);
+  cluster_.put_off_history(newcomer, 0ns);
+  trust({newcomer, others[1], others[2]}, {{site_[0], others[1]}, {site_[1], others[2]}});
+  return true;
+}
+
 void SiteLoss::bring_the_site_back() {
   Random& random = world_.random();
   Process& survivor = cluster_.node(site_.back());

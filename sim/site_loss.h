@@ -14,6 +14,10 @@ class SiteLoss {
   // If the survivor `may_be_stale`, it has been cut off for a while, and so lacks saved records.
   bool force_a_recovery(bool may_be_stale);
 
+  // A newcomer takes a dead replica's vote, and is the survivor before it has the history. The
+  // three then return, and the group must take that back. False if no moment was fit for that.
+  bool force_on_a_newcomer();
+
   // One replica falls behind. A second dies, and the third comes back with an old or empty disk, or
   // with its own. The operator trusts those two, and the dead one returns afterwards.
   void force_with_a_majority();
