@@ -103,6 +103,7 @@ OwnClock::Reading OwnClock::read(Now now, Uptime heard_through, Duration max_ske
   } else if (stepped && !awaits_sensors_ && do_sensors_side_with(wall_offset) &&
              now.steady < first_sensor_at_ + sensors_remembered) {
     RARE_PATH("gateway: its first sensors undo the nodes' vote");
+    if (may_follow_step()) followed_at_ = now.steady;
     reading.moved = wall_offset - offset_;
     proposed_ = 0ns;
   } else if (std::exchange(follows_wall_, false) && slewed_lead() > 0ns) {
