@@ -5,7 +5,7 @@ import time
 import pytest
 from harness import Cluster, eventually
 from nodes import paused
-from site_gateway import Gateway, late_log
+from site_gateway import Gateway, final_records, late_log
 from substation import Publisher, breaker, goose
 from test_substation import SAMPLES, STATES, bus
 from test_substation_captures import times
@@ -37,6 +37,28 @@ def test_a_run_within_an_outage_logs_only_the_changes_that_no_run_heard(
     eventually(lambda: not list(gateway.folder.rglob("*.waiting")))
     assert gateway.stop()["kept"] == 0
     assert changed + 2 * SECOND not in times(late_log(isolated))
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_change_in_a_restart_is_logged_unless_the_last_run_heard_otherwise_since(
+        isolated: Cluster, bus: Publisher, is_slow: bool) -> None:
+    gateway = Gateway(isolated, STATES)
+    bus.send(goose(0, 1, breaker(False), 3000))
+    eventually(lambda: picture(isolated, "now"))
+    changed = (time.time_ns() // SECOND + 1) * SECOND
+    bus.report = lambda count: [goose(0, 1, breaker(False), 3000)] * (count % 400 == 0)
+    eventually(lambda: time.time_ns() > changed + 4 * SECOND)
+    picture(isolated, "now")
+    gateway.stop()
+    if not is_slow:
+        changed = (time.time_ns() // SECOND + 1) * SECOND
+        eventually(lambda: time.time_ns() > changed + SECOND // 4)
+    bus.report = lambda count: [goose(changed, 2, breaker(True), 3000)] * (count % 400 == 0)
+    gateway = Gateway(isolated, STATES)
+    eventually(lambda: 2 in states(picture(isolated, "now")))
+    eventually(lambda: not list(gateway.folder.rglob("*.waiting")))
+    assert gateway.stop()["kept"] == 0
+    assert (changed in times([*final_records(isolated), *late_log(isolated)])) != is_slow
 
 
 def test_a_relay_that_the_next_run_does_not_list_is_not_good_for_ever(

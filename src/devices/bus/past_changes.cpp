@@ -4,9 +4,28 @@
 
 #include "base/fail.h"
 #include "devices/timing.h"
+#include "reader/choice.h"
 #include "runtime/threads.h"
 
 namespace freezeframe::devices {
+namespace {
+
+// `Duration::max()` if no silence of the relay would have been recorded.
+std::optional<Duration> lifetime_of(const Route& route, const Bus& bus) {
+  for (const HeardStream* heard : bus.streams()) {
+    if (heard->routes().empty() || heard->routes().front().get() != &route) continue;
+    const Duration longest =
+        static_cast<const iec61850::GooseStream&>(heard->stream).longest_lifetime();
+    if (longest == 0s) return Duration::max();
+    const bool has_settled =
+        longest >= usual_lifetime_max ||
+        bus.now().at >= route.hearsay.value().reading.arrival + usual_lifetime_max;
+    return has_settled ? std::optional(longest) : std::nullopt;
+  }
+  return Duration::max();
+}
+
+}  // namespace
 
 void PastChanges::step() {
   if (checking_.valid()) {
@@ -34,7 +53,7 @@ std::vector<PastChanges::Change> PastChanges::unchecked() {
       if (!route->hearsay || route->state != Route::State::admitted) continue;
       changes.push_back({route, route->sensor,
                          std::min(state.router.retimed(route->hearsay->reading.arrival), now),
-                         *route->hearsay});
+                         *route->hearsay, lifetime_of(*route, state.bus)});
     }
     return changes;
   });
@@ -63,8 +82,26 @@ Result<bool> PastChanges::is_news(const Change& change) {
   const Records& last = *before->records;
   if (last.empty()) return true;
   if (std::ranges::equal(last.values_of(0), change.hearsay.values)) return false;
-  return last.time[0] < change.hearsay.reading.time ||
-         (last.flags[0] & iec61850::status::silent) != 0;
+  if ((last.flags[0] & iec61850::status::silent) != 0) return true;
+  if (last.time[0] >= change.hearsay.reading.time) return false;
+  return !TRY(was_former_state_heard_since(change, options));
+}
+
+// It was, if a gateway went on listening for longer than the relay's lifetime, and recorded no
+// silence. Then the relay's clock is slow.
+Result<bool> PastChanges::was_former_state_heard_since(const Change& change,
+                                                       const ReadOptions& options) {
+  const Instant changed = as_instant(change.hearsay.reading.time);
+  const Instant heard = change.heard - timing::own_observation_within;
+  if (change.lifetime == Duration::max() || changed >= heard) return false;
+  const Result<Gaps> found = reader_->gaps(changed, heard, options);
+  if (reads::is_gone(found) || (found && found->in_doubt)) return false;
+  if (!found) return fail(found.error());
+  const Duration listened = (found->gaps.empty() ? heard : found->gaps.front().from) - changed;
+  if (listened <= timing::own_observation_within) return false;
+  if (!change.lifetime) return fail(ErrorCode::unstable, "the relay's lifetime is not known yet");
+  // With no gap it was this run that listened, and that waits longer for a first frame.
+  return listened > *change.lifetime + (found->gaps.empty() ? usual_lifetime_max : 0s);
 }
 
 void PastChanges::conclude(const std::vector<Change>& changes) {

@@ -26,12 +26,15 @@ class PastChanges {
     SensorId sensor{};
     Instant heard;
     Hearsay hearsay;
+    // The longest that the relay lets itself be silent. Its first frames after a change give less.
+    std::optional<Duration> lifetime;
     std::optional<bool> is_news;
   };
 
   std::vector<Change> unchecked();
   std::vector<Change> check(std::vector<Change> changes);
   Result<bool> is_news(const Change& change);
+  Result<bool> was_former_state_heard_since(const Change& change, const ReadOptions& options);
   void conclude(const std::vector<Change>& changes);
 
   const std::string cluster_file_;
