@@ -10,7 +10,9 @@ TEST(SpoiltMemory, GivesWayToTheLogWhenABatchIsRewritten) {
   const Layout layout(1, field_of(ChannelType::float64));
   const Bytes value = serialize(1234.5678);
   Instant stamp = Traffic::start;
-  for (Rig* each : {&sound, &spoilt}) each->configure({.settings{.version = 1}});
+  Config config{.settings{.version = 1}};
+  config.level = own_level;  // Only then are batches kept for rewriting.
+  for (Rig* each : {&sound, &spoilt}) each->configure(config);
   for (std::uint64_t number = 1; number <= 100; ++number) {
     BatchContent content;
     stamp += 1ms;
