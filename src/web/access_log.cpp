@@ -116,7 +116,8 @@ Result<> log_selectors(const Request& request, std::span<const prometheus::Selec
   for (const prometheus::Selector& selector : selectors) {
     Json matchers = Json::array();
     for (const auto& [kind, label, value] : selector.matchers)
-      matchers.push_back(label + operators.at(static_cast<std::size_t>(kind)) + value);
+      matchers.push_back(
+          std::string(label).append(operators.at(static_cast<std::size_t>(kind))).append(value));
     listed.push_back(
         {{"matchers", matchers}, {"from", instant(selector.start)}, {"to", instant(selector.end)}});
   }
