@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <limits>
-#include <utility>
+
+#include "gateway/records/held.h"
 
 namespace freezeframe::gateway {
 
