@@ -56,9 +56,7 @@ void PassedNames::on_catalog(std::uint64_t before) {
         doubt(change.sensor, std::max(unsure_from(), change.asked_at));
     });
   }
-  if (context_.dataset->settings_version < version_asked_for_) return;
-  refused_.clear();
-  behind_since_ = never;
+  if (context_.dataset->settings_version >= version_asked_for_) behind_since_ = never;
 }
 
 void PassedNames::on_remains(const Spool::Remains& remains) {
@@ -73,6 +71,9 @@ void PassedNames::on_remains(const Spool::Remains& remains) {
 }
 
 void PassedNames::review() {
+  // A caller may have looked a name up just before the new catalogue came.
+  if (behind_since_ == never && context_.now.steady >= answered_at_ + news_fetched_within)
+    refused_.clear();
   for (const auto& [group, writer] : writers_) {
     if (!writer.stream().opened()) continue;
     const Settings& shown = writer.stream().writer()->config()->settings;

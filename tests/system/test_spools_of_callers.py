@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from clocks import Clock
 from disks import fill, make_room, small_disks
 from harness import PATIENCE_S, Cluster, eventually, pause_process
 from namespaces import dropping
@@ -23,7 +22,7 @@ from python_package import freezeframe as ff
 from served import Site
 from test_old_names import CUT_OFF
 from test_writers_with_a_spool import post_records, values_since
-from usage import Script, group_of, nanos, now, place, record, rows, save, write
+from usage import Script, group_of, nanos, now, place, record, rows, verdict, within, write
 
 GROUP_1 = 3, 4, 5
 
@@ -161,12 +160,19 @@ def test_a_former_sensor_is_left_to_its_new_writer(trio: Cluster, slot: list[Any
     write(trio, record("breaker"), args=slot)
     [listed] = slot[-1].glob("*.sensors")
     assert listed.stat().st_size > 0
-    other = Script(trio, "--slot", "other")
-    other.save("breaker")
-    Script(trio, *slot)
-    eventually(lambda: listed.stat().st_size == 0)
-    other.close()
-    save(trio, "breaker")
+
+    def is_left() -> bool:
+        """A writer that is starved for its grace rightly loses the sensor, or claims it afresh."""
+        other = Script(trio, "--slot", "other")
+        other.write(record("breaker"))
+        former = Script(trio, *slot)
+        is_dropped = within(10, lambda: listed.stat().st_size == 0)
+        other.close()
+        is_free = is_dropped and verdict(trio, record("breaker")) == "saved"
+        former.close()
+        return is_free
+
+    eventually(is_left)
 
 
 def test_a_spool_of_another_cluster_is_named(make_cluster: Callable[..., Cluster],
@@ -209,30 +215,6 @@ def test_a_catalogue_that_cannot_be_read_is_not_replaced(trio: Cluster, slot: li
     copy.symlink_to(copy)  # Even root cannot read that.
     assert "spool_failed" in trio("write", *slot).stderr
     assert copy.is_symlink()
-
-
-def test_a_span_in_doubt_outlasts_a_kill_with_no_directory(cluster: Cluster,
-                                                           slot: list[Any]) -> None:
-    cluster("sensors", "other", "--add", "v")
-    cluster("sensors", "meter", "--add", "v", "--rate", 50)
-    cluster("dataset", "set", "live", "--lateness", "1s")
-    clock = Clock(cluster.dir)
-    writer = Script(cluster, *slot, env={**cluster.env, **clock.env}, stdout=subprocess.DEVNULL)
-
-    def report_for_a_second(ahead_s: float) -> bool:
-        for _ in range(50):
-            writer.send(record("meter", time=now(ahead_s)))
-            time.sleep(0.02)
-        return True
-
-    eventually(lambda: report_for_a_second(0) and len(values_since(cluster, "@1")) > 100)
-    with dead(cluster, 0, 1, 2):
-        clock.set(0.5)
-        eventually(lambda: report_for_a_second(0.5) and list(slot[-1].glob("*.doubts")))
-        writer.process.kill()
-    Script(cluster, *slot)
-    eventually(lambda: is_in_doubt(cluster, "meter"))
-    eventually(lambda: not list(slot[-1].glob("*.doubts")))
 
 
 def test_a_spooling_write_outlives_the_reader_of_its_log(trio: Cluster, slot: list[Any]) -> None:
@@ -280,9 +262,22 @@ def test_a_name_that_has_passed_is_refused_while_the_directory_is_away(
     with cut_off(0, 1, 2):
         swap_names(bays)
         eventually(lambda: writer.write(record("bay-1"))["status"] == "invalid")
-    eventually(lambda: writer.write(record("bay-1", 2))["status"] == "saved")
-    assert values_since(bays, "@1", "--current-names", "--sensors", "bay-1") == [2]
+    eventually(lambda: writer.write(record("bay-1", 2))["status"] != "invalid")
+    assert eventually(
+        lambda: values_since(bays, "@1", "--current-names", "--sensors", "bay-1")) == [2]
+
+
+def test_a_span_in_doubt_outlasts_a_kill_with_no_directory(bays: Cluster, slot: list[Any]) -> None:
+    writer = Script(bays, *slot, group=CUT_OFF)
+    accept(writer, 0, sensor="bay-1")
+    with cut_off(0, 1, 2):
+        accept(writer, 1, sensor="bay-1")
+        swap_names(bays)
+        eventually(lambda: list(slot[-1].glob("*.doubts")))
+        writer.process.kill()
+    Script(bays, *slot)
     eventually(lambda: is_in_doubt(bays, "bay-2"))
+    eventually(lambda: not list(slot[-1].glob("*.doubts")))
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -307,6 +302,7 @@ def test_lines_that_wait_for_their_sensor_keep_their_times_and_order(
     start, writer = now(), Script(trio, *slot, stdout=subprocess.DEVNULL)
     writer.send(record("known", 0))
     await_values(trio, start, [0])
+    eventually(lambda: not list(slot[-1].glob("*/*.spool")))
     with paused(trio):
         for value in range(1000):
             writer.send(record("new", value))
