@@ -69,7 +69,7 @@ class MatrixFiller {
       matrix.times[row] = reports_.schedule.time_of(first + static_cast<std::int64_t>(row));
     matrix.values.resize(rows * matrix.columns.size() * number_size(matrix.type));
     if (matrix.values.empty()) return {};
-    const Result<> filled = fill_rows(on_step);
+    Result<> filled = fill_rows(on_step);
     // The span may end with what a restore has left, or with a hold that keeps nothing past itself.
     if (!reads::is_gone(filled) || std::exchange(horizon_, to_) == to_) return filled;
     return fill_rows(on_step);

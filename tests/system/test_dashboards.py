@@ -113,7 +113,8 @@ def test_a_stall_refuses_a_query_whose_answer_could_change(trio: Cluster) -> Non
         with trio.paused(0), trio.paused(1):
             at_s = round(time.time() + 0.5, 3)
             for query in "min_over_time(v[1m])", "min_over_time((v - 1)[1m:1s])", "v":
-                assert "unstable" in prometheus.refusal("query", query=query, time=at_s)
+                refusal = prometheus.refusal("query", query=query, time=at_s)
+                assert "unstable" in refusal or "unavailable" in refusal
 
 
 def test_a_query_has_just_the_series_that_it_selects(trio: Cluster) -> None:

@@ -26,7 +26,7 @@ CHANNELS = ["hertz", "closed", "kv", "tripped"]
 CLASSES = ["default", "scada"]
 OPTIONS = [word for option, names in (("--channels", CHANNELS), ("--class", CLASSES))
            for name in names for word in (option, name)]
-QUERY = {"channels": CHANNELS, "class": CLASSES}
+QUERY: dict[str, Any] = {"channels": CHANNELS, "class": CLASSES}
 NAMED: dict[str, Any] = {"channels": CHANNELS, "classes": CLASSES}
 HEADERS = {"had gaps": "Freezeframe-Sensors-With-Gaps",
            "had late records": "Freezeframe-Sensors-With-Late-Records",
@@ -99,10 +99,11 @@ def cells_of_tables(tables: Iterable[Any]) -> list[Cell]:
         table["sensor"], table["channel"], table["stamp"].view("i8").tolist(), table["value"])]
 
 
-def cells_of_bundle(data: Awkward, folder: Path) -> list[Cell]:
+def cells_of_bundle(data: Awkward, folder: Path, wait: str) -> list[Cell]:
     shutil.rmtree(folder, ignore_errors=True)
-    data.cluster("export", *data.span, *OPTIONS, "--bundle", folder)
-    assert data.cluster.json("verify", "--bundle", folder, "--json")["store_checked"]
+    data.cluster("export", *data.span, *OPTIONS, "--bundle", folder, "--wait", wait)
+    verified = data.cluster.json("verify", "--bundle", folder, "--wait", wait, "--json")
+    assert verified["store_checked"]
     return [(row["sensor"], channel, nanos(row["stamp"]), float(row[channel]))
             for row in csv.DictReader((folder / "records.csv").read_text().splitlines())
             for channel in CHANNELS if row.get(channel)]
@@ -113,31 +114,34 @@ def sql_source(function: str, *instants: int, more: str = "") -> str:
             f"class := {CLASSES}{more})")
 
 
-def routes_of(data: Awkward, folder: Path) -> dict[str, Callable[[], list[Cell]]]:
+def routes_of(data: Awkward, folder: Path, wait: str) -> dict[str, Callable[[], list[Cell]]]:
     run, (t0, t1), store = data.cluster, data.span, ff.connect(data.cluster.file, warn=False)
-    feed = "changes", "--from", t0, "--to", t1, *OPTIONS, "--json"
+    options, query = [*OPTIONS, "--wait", wait], {**QUERY, "wait": wait}
+    named: dict[str, Any] = {**NAMED, "wait": wait, "long": True}
+    feed = "changes", "--from", t0, "--to", t1, *options, "--json"
     routes = {
-        "range": lambda: cells_of_lines(run("range", t0, t1, *OPTIONS, "--json").stdout),
+        "range": lambda: cells_of_lines(run("range", t0, t1, *options, "--json").stdout),
         "feed": lambda: cells_of_lines(run(*feed).stdout),
         "partitions": lambda: cells_of_lines("".join(
             run(*feed, "--partition", f"{part}/5").stdout for part in range(5))),
-        "bundle": lambda: cells_of_bundle(data, folder / "bundle"),
-        "http range": lambda: cells_of_lines(data.site.get("range", 200, t0=t0, t1=t1, **QUERY)),
+        "bundle": lambda: cells_of_bundle(data, folder / "bundle", wait),
+        "http range": lambda: cells_of_lines(data.site.get("range", 200, t0=t0, t1=t1, **query)),
         "http feed": lambda: cells_of_lines(
-            data.site.get("changes", 200, to=t1, **{"from": t0}, **QUERY)),
-        "python range": lambda: cells_of_tables([store.range(t0, t1, long=True, **NAMED).load()]),
-        "python feed": lambda: cells_of_tables(store.changes(t0, to=t1, long=True, **NAMED)),
+            data.site.get("changes", 200, to=t1, **{"from": t0}, **query)),
+        "python range": lambda: cells_of_tables([store.range(t0, t1, **named).load()]),
+        "python feed": lambda: cells_of_tables(store.changes(t0, to=t1, **named)),
     }
     if importlib.util.find_spec("duckdb"):
         routes["sql"] = lambda: list(store.sql(
             "select sensor, channel, epoch_ns(stamp), value from "
-            + sql_source("range", data.start, data.end, more=", long := true")).fetchall())
+            + sql_source("range", data.start, data.end,
+                         more=f", long := true, wait := '{wait}'")).fetchall())
     return routes
 
 
 def test_each_gives_the_same_rows_or_refuses(awkward: Awkward, tmp_path: Path) -> None:
     cluster, store = awkward.cluster, ff.connect(awkward.cluster.file, warn=False)
-    for name, route in routes_of(awkward, tmp_path).items():
+    for name, route in routes_of(awkward, tmp_path, "60s").items():
         assert sorted(route()) == awkward.cells, name
 
     matrix = store.matrix(*awkward.span, "[chk]*", 50, classes=CLASSES)
@@ -164,10 +168,12 @@ def test_each_gives_the_same_rows_or_refuses(awkward: Awkward, tmp_path: Path) -
         for node in cluster.nodes[3:5]:
             stack.enter_context(cluster.paused(node))
         awkward.end = time.time_ns() + 100 * MS
-        for name, route in routes_of(awkward, tmp_path).items():
-            # A feed over HTTP may have begun its answer, which is then cut off.
-            with pytest.raises(Exception, match="not stable|unavailable|unstable|reset by peer"):
+        for name, route in routes_of(awkward, tmp_path, "300ms").items():
+            with pytest.raises(Exception) as refusal:
                 route()
+            # A feed over HTTP may have begun its answer, which is then cut off.
+            assert re.search("(?i)unstable|unavailable|ConnectionReset|IncompleteRead",
+                             refusal.exconly()), name
         if prometheus:
             assert prometheus.refusal("query", query=every_series + "[1m]", time=awkward.end / 1e9)
 
@@ -257,10 +263,12 @@ def test_each_gives_the_same_notices(awkward: Awkward, capfd: pytest.CaptureFixt
 
 
 def test_a_stalled_feed_of_late_records_names_no_far_instant(trio: Cluster) -> None:
+    """Only a stall that begins during a read of the late log can show it."""
     write(trio, {"sensor": "a", "values": {"v": 1}})
-    start = now()
-    trio("at", now(0.5), "--wait", "60s")
-    with trio.paused(0), trio.paused(1):
-        said = trio("late", "--wait", "100ms", expect=None).stderr
-        feed = trio.spawn("changes", "--from", start, "--follow", "--with-late", "--json")
-        assert feed.stderr and "2116" not in said + feed.stderr.readline()
+    for _ in range(6):
+        feed = trio.spawn("changes", "--follow", "--with-late", "--json", "--wait", "100ms")
+        assert feed.stdout and feed.stderr and feed.stdout.readline()
+        with trio.paused(0), trio.paused(1):
+            assert "2116-" not in feed.stderr.readline()
+        feed.kill()
+        trio("at", now(), "--wait", "60s")

@@ -168,8 +168,6 @@ def test_a_result_is_in_the_row_of_its_inputs(trio: Cluster, rate: int, declared
     store = ff.connect(trio.file, warn=False)
     with store.writer(sensor_class="results") as writer:
         writer.declare("estimate", {"n": "float64"}, rate=declared)
-        writer.append("estimate", {"n": -1.0})
-        writer.flush()
         pictures = list(itertools.islice(store.subscribe(rate, classes="default"), 5))
         for number, picture in enumerate(pictures):
             writer.append_many(["estimate"], {"n": [float(number)]}, time=picture.at,

@@ -13,7 +13,6 @@
 #include "formats/c37/data.h"
 #include "formats/csv/stat_word.h"
 #include "formats/recording.h"
-#include "wire/angle_setting.h"
 
 namespace freezeframe::devices {
 namespace {
@@ -101,9 +100,7 @@ std::uint16_t stat_of(std::uint32_t flags, bool has_stat) {
 class PmuMapping::Placer {
  public:
   Placer(const Sensor& sensor, const Publication& publication, PmuMapping& mapping)
-      : channels_(with_angle_tags(sensor.schema->channels, sensor.tags)),
-        mapping_(mapping),
-        pmu_(mapping.pmu_) {
+      : channels_(sensor.schema->channels), mapping_(mapping), pmu_(mapping.pmu_) {
     std::size_t offset = 0;
     for (Channel& channel : channels_) {
       const std::size_t index = sources_.size();

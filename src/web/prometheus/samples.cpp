@@ -67,7 +67,7 @@ class Sampler {
   Result<> read() {
     if (plan_.steps) return read_pictures(*plan_.steps);
     if (plan_.is_of_one_instant) return read_from_picture(*plan_.first_evaluated);
-    const Result<> whole = read_records(instant_at(plan_.start - 1), nullptr);
+    Result<> whole = read_records(instant_at(plan_.start - 1), nullptr);
     // Prometheus asks for some minutes before a panel's start, and those may have expired.
     if (!reads::is_gone(whole) || !plan_.first_evaluated) return whole;
     for (Series& each : series_) each.samples.clear();
