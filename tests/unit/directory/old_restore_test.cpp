@@ -1,6 +1,7 @@
 // A restore of a tier by a command that may know nothing of its branches.
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "directory/decide.h"
 
 namespace freezeframe::directory::old_restore_test {
@@ -14,7 +15,7 @@ Result<Edits> begin_restore(FeatureLevel level, std::vector<TierSource> sources)
   head.tier_sources = std::move(sources);
   const Entry entry{.edits{PutGroup{{GroupId{1}, "live"}}, PutDataset{head}}};
   const RestoreEntry change{7, SharedBytes(serialize(entry)), 0, true, "live", level};
-  return decide(Catalog(), change, Instant{1h}, 0, true);
+  return decide(Catalog(), change);
 }
 
 TEST(ARestoreWithNoLevel, IsRefusedOnlyForATier) {
