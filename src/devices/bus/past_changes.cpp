@@ -6,6 +6,7 @@
 #include "devices/timing.h"
 #include "reader/choice.h"
 #include "runtime/threads.h"
+#include "text/time_text.h"
 
 namespace freezeframe::devices {
 namespace {
