@@ -54,12 +54,14 @@ void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
     const bool is_too_old = !ask.knows_held_rollups ||
                             (compactor_.has_given_up() && ask.level < FeatureLevel::release_0_11);
     if (!is_node(from) && is_too_old) return send_(from, FileChunk{ask.serial});
+    // The size tells the peer how long it may have to wait.
+    const FileChunk rising{
+        .serial = ask.serial, .file_size = store_.base->checkpoint.latest.size(), .rising = true};
     // The peer could not take this base, and pinning it would keep it from rising. The peer's own
     // stands while it asks again.
     if (ask.base > store_.base->at()) {
       compactor_.raise_to(ask.base);
-      if (ask.can_wait && ask.base <= store_.below_frontier())
-        send_(from, FileChunk{.serial = ask.serial, .rising = true});
+      if (ask.can_wait && ask.base <= store_.below_frontier()) send_(from, rising);
       return;
     }
     // A base that is not pinned would have moved on by the end of the copy. The peer asks again.
@@ -69,7 +71,7 @@ void CopySource::on_ask(Peer from, const AskChunk& ask, Now now) {
       pinned_offset_ = 0;
     }
     const bool has_waited = !waiting_.insert_or_assign(from, ask).second;
-    if (has_waited && ask.can_wait) send_(from, FileChunk{.serial = ask.serial, .rising = true});
+    if (has_waited && ask.can_wait) send_(from, rising);
   } else if (ask.file == offer_.name) {
     // Only a copy that is getting on keeps the pin, so none can keep it for ever.
     if (!ask.needs_no_batches && ask.offset > pinned_offset_ && ask.offset < offer_.bytes.size()) {
@@ -127,10 +129,11 @@ void CopySource::on_turn(Now now) {
     return;
   }
   offer_wanted_at_ = now.steady;
-  if (making_offer_ || compactor_.busy()) return;
-  if (is_offer_current()) return answer_waiting();
+  if (making_offer_) return;
+  if (!compactor_.busy() && is_offer_current()) return answer_waiting();
+  // Or the change that is under way could outlast the pin, and be followed by the next.
   extend_pin(store_.base->checkpoint.latest.size(), now);
-  make_offer();
+  if (!compactor_.busy()) make_offer();
 }
 
 // Those who wait get it even if the base has moved meanwhile, as it may just after any answer.
