@@ -8,7 +8,9 @@
 
 A download, a fetch of batches and a backup's call no longer ask again while bytes are arriving from their source.
 
-**Wrong guess.** The first pin allowed 20 ns for each byte. On a busy machine the newcomer needed about that long to adopt the base, and once did not join in 45 s.
+**What is left.** The group now goes on throughout, and the newcomer usually joins in 15 to 28 s, on an unoptimised build and a busy machine. In about half the runs it took over 45 s. A trace showed why: the peers' horizons differed by 3 s, and the newcomer had copied the later one. It then fetches the other's span before it votes, and for that both write a block, each of which repeats the picture. Copying first from the peer with the longer history would spare that.
+
+**Wrong guess.** That the pin, then 20 ns for each byte, had run out in those runs. It is longer now all the same, since adopting took nearly that long.
 
 **Cost.** While a peer copies a base, expiry and rewriting wait for up to 100 s for each gigabyte of it.
 
