@@ -11,3 +11,5 @@
 **Fix.** The directory joins the marks of a registration with those that the sensor has, so none is ever taken away. The test picks the frames by their numbers, wants two seconds of them stored, and makes sure that the first run leaves nothing.
 
 **Tests.** `DoubtTag.ARegistrationThatHasNotSeenAMarkKeepsIt`.
+
+**A later search.** The spool's recovery, the waiting files and the test were read again for a fourth way, and none was found. The case with a sensor passed 80 runs in 80, eight at a time on four busy cores. It also passed 60 in 60 while its gateways and its device were stopped at random for up to 1.3 s. That does not show which way the first failure took.

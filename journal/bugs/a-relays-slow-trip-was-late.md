@@ -8,6 +8,6 @@
 
 **Fix.** A relay has the lateness of its class, unless its entry gives `lateness`.
 
-**Cost.** COST
+**Cost.** Pictures of a relay's group lag by that lateness. In `devices_down.py` on a very busy machine the median was 127 ms, and 40 ms with `lateness = "20ms"`, where a healthy fleet's was 13 to 18 ms. A run beside another test gave 127 ms too, but also 74 ms with a silent PMU, which two runs alone did not repeat.
 
-**Tests.** `test_a_relays_change_has_the_lateness_that_another_device_needs`.
+**Tests.** `test_a_relays_change_has_the_lateness_of_its_class`.

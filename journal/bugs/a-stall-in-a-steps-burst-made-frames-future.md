@@ -15,7 +15,7 @@
 | Let the frames wait for the whole trial | No spool has them meanwhile, and they hold the seal. |
 | Follow the whole step at any frame that would be `future` | A wall clock that is an hour fast and one glitch would seal an hour ahead. |
 | Follow as far as any such frame | An existing test showed that a glitch of 150 ms was then saved. A burst has no leap, and a glitch does. |
-| That was all | With a stall of 3 s, the backlog outvoted the clock that had just followed. |
+| That was all | With a stall of 3 s, a hearing took the clock partway back. A step in a gateway's first 2 s is followed by another rule, which had not noted that. |
 
 **What is left.** A frame that one of a pair hears early, and the other only when it is due, is still both `future` and saved. The second cannot tell it from a true frame with the same values, and to drop it could lose one.
 

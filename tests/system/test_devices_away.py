@@ -169,20 +169,23 @@ def test_a_frame_that_one_pmu_leaves_out_is_waited_for_only_if_an_operator_set_t
         assert is_held(trio)
 
 
-def test_a_relays_change_has_the_lateness_that_another_device_needs(
-        isolated: Cluster, bus: Publisher) -> None:
-    with contextlib.closing(Device("127.0.0.1", 4712)) as slow:
-        gateway = Gateway(isolated, STATES + "\n" + listed(slow, keys='lateness = "1m"'),
-                          wait=False)
-        eventually(lambda: "lateness_raised" in gateway.log())
-        bus.send(goose(time.time_ns(), 1, breaker(False), lifetime_ms=0))
-        eventually(lambda: gateway.log().count("sensor_admitted") == 2 and is_held(isolated))
-        tripped = time.time_ns()
-        time.sleep(1)
-        bus.send(goose(tripped, 2, breaker(True), lifetime_ms=0))
+def test_a_relays_change_has_the_lateness_of_its_class(isolated: Cluster, bus: Publisher) -> None:
+    """Each attempt has a new gateway, which has yet to see a slow change."""
+    states = itertools.count(1)
+
+    def saves_a_slow_change() -> bool:
+        gateway = Gateway(isolated, STATES)
+        bus.send(goose(time.time_ns(), next(states), breaker(False), lifetime_ms=0))
+        eventually(lambda: "sensor_admitted" in gateway.log())
         time.sleep(0.5)
+        await_the_present(isolated)
+        tripped = time.time_ns() - 35 * 10**6
+        bus.send(goose(tripped, next(states), breaker(True), lifetime_ms=0))
+        await_the_present(isolated)
         gateway.stop()
-    assert [each for each in late_log(isolated) if nanos(each["time"]) > tripped - 10**6] == []
+        return any(abs(nanos(each["time"]) - tripped) < 10**6 for each in final_records(isolated))
+
+    eventually(saves_a_slow_change)
 
 
 def test_a_stop_does_not_lower_the_lateness(isolated: Cluster, bus: Publisher) -> None:
