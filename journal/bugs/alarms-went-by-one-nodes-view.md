@@ -12,8 +12,10 @@
 | Catching up missed a sensor that was since retired, or a late fault of one since retagged. | Both went by the labels of the present, or of a long step's end. | Steps end at each change of labels. |
 | The error for an untrusted certificate advised `AWS_CA_BUNDLE`. | The text was S3's. | It names the variable that counts. |
 
+**What the fix broke.** An independent test of it found two things. A repeated clearing ended the alert of a sensor that had since got that name, so none is repeated beside a raising of its name. A node that restarted beside a dead Alertmanager replayed the raisings of its file to the sound one, so those now wait until it is level, and go only if they have not ended.
+
 **Not taken.** Posting nothing at all without the directory: two dead nodes would then end every alert after 15 minutes. Finding what is raised by reading back: the raising may have expired. Asking Alertmanager what a new node should take as raised: it forgets at a restart.
 
 **Cost.** A thread for each Alertmanager of each alarm. Up to 40 kB of each alarm in each change of the dataset's settings. `Trigger` and a note of progress have a trailing part each.
 
-**Tests.** `OutboxTest.*`, and five in `test_alarms.py`. `test_notices_wait_through_an_outage_and_restarts` now waits for a notice that it had asserted once the firing was listed, since a firing no longer waits for the post.
+**Tests.** `OutboxTest.*`, `OwedNotices.*`, and six in `test_alarms.py`. `test_notices_wait_through_an_outage_and_restarts` now waits for a notice that it had asserted once the firing was listed, since a firing no longer waits for the post.

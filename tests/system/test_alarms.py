@@ -218,6 +218,26 @@ def test_what_is_raised_is_renewed_with_no_directory(trio: Cluster, alertmanager
         eventually(lambda: lease() > renewed, PATIENCE_S)
 
 
+def test_a_repeated_clearing_does_not_end_a_namesakes_alert(trio: Cluster,
+                                                            receiver: Receiver) -> None:
+    def with_both() -> list[Any]:
+        return [post for post in list(receiver.taken)
+                if {raised, marked} <= {alert["startsAt"] for alert in post}]
+
+    write(trio, record("a", 0), record("mark", 0))
+    trio("trigger", "add", "high", "--where", "v > 5", "--notify", receiver.url)
+    marked = save(trio, "mark", 9)
+    write(trio, record("a", 9), record("a", 0))
+    eventually(lambda: ("a", "cleared") in posted(receiver), PATIENCE_S)
+    trio("sensors", "a", "--rename", "former")
+    trio("sensors", "a", "--add", "v")
+    save(trio, "a", 0)
+    raised = save(trio, "a", 9)
+    for post in eventually(with_both, PATIENCE_S):
+        assert [alert for alert in post
+                if alert["labels"]["sensor"] == "a"][-1]["startsAt"] == raised
+
+
 def test_a_node_with_no_file_knows_what_is_raised(trio: Cluster, receiver: Receiver) -> None:
     write(trio, record("a", 0), record("b", 0))
     trio("trigger", "add", "high", "--where", "v > 5", "--clear", "v < 3", "--notify", receiver.url)

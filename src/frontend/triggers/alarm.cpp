@@ -28,8 +28,7 @@ Instant Alarm::resume(const Trigger& logged, const Dataset& dataset) {
   const std::string text = read_whole_file(file_, alarm_file_bytes_max).value_or("");
   const std::size_t first_end = std::min(text.find('\n'), text.size());
   if (const auto position = board_.load(text.substr(0, first_end))) {
-    held_ = load_notices(std::string_view(text).substr(first_end));
-    hand_over();
+    owed_ = load_notices(std::string_view(text).substr(first_end));
     return *position;
   }
   adopt(logged, dataset);
@@ -114,7 +113,12 @@ void Alarm::post(Instant position, Instant noted,
     return now > each.second.found_at + timing::repeat_clearings_for;
   });
   if (has_moved) {
-    for (const auto& [sensor, clearing] : recent_clearings_) notices.push_back(clearing.notice);
+    // Alertmanager goes by labels, and a name may have passed to a sensor that is in alarm.
+    std::set<std::string> raised;
+    for (const AlarmNotice& notice : notices) raised.insert(notice.name);
+    for (const auto& [sensor, clearing] : recent_clearings_) {
+      if (!raised.contains(clearing.notice.name)) notices.push_back(clearing.notice);
+    }
   }
   // With no word of the others, only Alertmanager can tell that none of them has cleared an alarm.
   outbox_.repeat(std::move(notices), !is_sure);
@@ -130,6 +134,12 @@ bool Alarm::is_level(Instant position, const std::function<Result<Instant>()>& a
 }
 
 void Alarm::hand_over() {
+  if (!owed_.empty()) {
+    std::ranges::move(held_, std::back_inserter(owed_));
+    held_ = std::exchange(owed_, {});
+    // The other nodes may have posted their clearings long ago.
+    drop_ended_raisings(held_);
+  }
   for (const AlarmNotice& notice : held_) {
     recent_clearings_.erase(notice.sensor);
     if (notice.cleared) recent_clearings_[notice.sensor] = {notice, steady_now()};
@@ -150,7 +160,7 @@ std::string Alarm::trouble() const {
 }
 
 void Alarm::save(Instant position) {
-  if (!held_.empty() || steady_now() < save_at_) return;
+  if (!held_.empty() || !owed_.empty() || steady_now() < save_at_) return;
   save_at_ = steady_now() + timing::save_every;
   const Result<> saved =
       replace_whole_file(file_, board_.save(position) + save_notices(outbox_.owed()));

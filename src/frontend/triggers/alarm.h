@@ -64,6 +64,7 @@ class Alarm {
   const std::filesystem::path file_;
   AlarmBoard board_;
   bool is_aligned_ = false;
+  AlarmNotices owed_;  // By the last run.
   AlarmNotices held_;  // While it is behind the logged progress.
   std::map<SensorId, Clearing> recent_clearings_;
   Instant last_notice_ = beginning_of_time;

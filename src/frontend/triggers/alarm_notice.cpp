@@ -27,6 +27,17 @@ void drop_superseded(AlarmNotices& notices, Instant through) {
   notices = std::move(kept);
 }
 
+void drop_ended_raisings(AlarmNotices& notices) {
+  std::map<SensorId, Instant> last_cleared;
+  for (const AlarmNotice& notice : notices) {
+    if (notice.cleared) last_cleared[notice.sensor] = notice.raised;
+  }
+  std::erase_if(notices, [&](const AlarmNotice& notice) {
+    const auto last = last_cleared.find(notice.sensor);
+    return !notice.cleared && last != last_cleared.end() && notice.raised <= last->second;
+  });
+}
+
 nlohmann::json save_subject(const AlarmNotice& notice) {
   nlohmann::json saved{{"id", raw(notice.sensor)},
                        {"name", notice.name},

@@ -27,6 +27,9 @@ using AlarmNotices = std::vector<AlarmNotice>;
 // Of the notices up to that instant, it keeps each sensor's last.
 void drop_superseded(AlarmNotices& notices, Instant through);
 
+// Drops each raising whose clearing follows, since that says when it was raised.
+void drop_ended_raisings(AlarmNotices& notices);
+
 // All but its instants. The next two throw if the saved text is damaged.
 nlohmann::json save_subject(const AlarmNotice& notice);
 AlarmNotice saved_subject(const nlohmann::json& saved);

@@ -132,5 +132,13 @@ TEST_F(OutboxTest, WhatWaitsIsSavedAndHasABound) {
   EXPECT_THAT(described(outbox.owed()), ElementsAre("1 cleared 20", "2 raised 30", "3 raised 40"));
 }
 
+TEST(OwedNotices, KeepEachClearingButNoRaisingThatHasEnded) {
+  AlarmNotices owed{notice(1, 10), notice(2, 10),     notice(1, 10, 20),
+                    notice(1, 30), notice(1, 30, 40), notice(1, 50)};
+  drop_ended_raisings(owed);
+  EXPECT_THAT(described(owed),
+              ElementsAre("2 raised 10", "1 cleared 20", "1 cleared 40", "1 raised 50"));
+}
+
 }  // namespace
 }  // namespace freezeframe::triggers::outbox_test
