@@ -54,8 +54,11 @@ def measure(program: str, far: list[str]) -> None:
             name: random.uniform(-1, 1) for name in CHANNELS}}) + "\n" for n in range(count))
         report("write", megabits, COPIES * count * VALUE_BYTES,
                *timed(*far, program, "write", lines=lines))
-        report("range", megabits, count * VALUE_BYTES,
-               *timed(*far, program, "range", first, "now", "--format", "raw"))
+        past = f"@{time.time_ns()}"
+        time.sleep(1)
+        for name, last in ("range of the past", past), ("range up to now", "now"):
+            report(name, megabits, count * VALUE_BYTES,
+                   *timed(*far, program, "range", first, last, "--format", "raw"))
     for sensors in 100_000, 1_000_000:
         subprocess.run([program, "dataset", "create", f"of-{sensors}"], check=True)
         lines = "".join(f'{{"sensor": "m{n}", "values": {{"v": 1}}}}\n' for n in range(sensors))
