@@ -12,6 +12,8 @@
 
 **Tests.** `test_a_damaged_object_does_not_stop_the_retention`, and `RollupOfDamage.Passes*`.
 
+**A second stall.** The test failed once in five runs. Once one replica had passed and deleted the span, each of the other two gave up its merge with that one, hoping for better from the other, and so never counted it as tried. Restarting those two showed it in two runs of two. Such a peer now counts, and the test has the restarts.
+
 **Kept.** The merge that writes an unheld block off. It also lets the peer's blocks, which may be cut elsewhere, mend the other damage.
 
 **Left.** While a file of the late log whose outline is damaged everywhere is within the retention, no new rejected records can go beneath the base, since they could be repeats of its entries.

@@ -1,10 +1,12 @@
 """History that is damaged wherever it is kept."""
 
+import time
+
 from harness import Cluster, eventually
 from nodes import dead
 from test_tier import flip_a_byte
 from tiers import Site, await_eviction, fill, local_blocks, site, troubles
-from usage import EXPIRED, digest, digests
+from usage import EXPIRED, digests
 
 __all__ = ["site"]
 
@@ -36,4 +38,9 @@ def test_a_damaged_object_does_not_stop_the_retention(site: Site) -> None:
     for path in store.files():
         flip_a_byte(path)
     cluster(*ROLLUPS, expect=None)  # It is saved, though the tier may have trouble by now.
-    eventually(lambda: digest(cluster, written.end) == EXPIRED)
+    # These two forget whom they have asked, and so fall behind one that has deleted the span.
+    for node in (1, 2) * 4:
+        time.sleep(1.5)
+        with dead(cluster, node):
+            pass
+    eventually(lambda: digests(cluster, written.end) == [EXPIRED] * 3)

@@ -107,8 +107,12 @@ void Copier::on_installed() {
       return std::ranges::count(copy_->plan->damaged, ref.name, &FileRef::name) != 0;
     });
     peers_asked_ = 0;
-    repair_pause_ = damaged_.empty() ? timing::repair_pause
-                                     : std::min(2 * repair_pause_, timing::repair_pause_max);
+    const bool is_awaited = std::ranges::any_of(damaged_, [this](const FileRef& file) {
+      return !file.is_late() && holds_up_retention(file);
+    });
+    repair_pause_ = damaged_.empty() || is_awaited
+                        ? timing::repair_pause
+                        : std::min(2 * repair_pause_, timing::repair_pause_max);
     if (copy_->purpose == Purpose::catch_up) catch_up_round_ = copy_->round + 1;
     copy_.reset();
     missing_with_.clear();
@@ -464,7 +468,12 @@ void Copier::plan_a_merge() {
         for (const FileRef& file : plan->damaged) repair(file);
         // It would take the peer's whole history, and lose the sound slices.
         if (plan->rises && copy_->unsound_there) return stop_copy();
-        if (!plan->rises && may_find_a_better_peer(*plan)) return stop_copy();
+        if (!plan->rises && may_find_a_better_peer(*plan)) {
+          // It has deleted the span. Two replicas that are behind it may each hope for the other.
+          copy_->plan = std::make_shared<const MergePlan>(std::move(*plan));
+          if (repairs()) note_peer_cannot_help();
+          return stop_copy();
+        }
         // The log stays, so the offer does not age.
         if (!plan->rises) copy_->offered = never;
         for (const FileRef& file : plan->damaged) {
