@@ -113,23 +113,24 @@ def test_a_late_record_under_a_hold_is_logged(trio: Cluster) -> None:
 
 
 def test_a_backlog_is_logged_under_the_oldest_of_many_holds(trio: Cluster) -> None:
-    trio("dataset", "set", "live", "--lateness", "20s")
+    trio("dataset", "set", "live", "--lateness", "1m")
     script = Script(trio)
     script.save("relay", seq=1, time=(first := now()))
 
     def at(seq: int) -> str:
-        return shifted(first, seq * MS)
+        """Each ten are too far from the next for their holds' margins to meet."""
+        return shifted(first, (seq // 10 * 300 + seq % 10) * MS)
 
-    missing = range(13, 413, 10)
-    sleep_until(at(420))
-    for seq in range(2, 420):
+    missing = range(13, 373, 10)
+    sleep_until(at(380))
+    for seq in range(2, 380):
         if seq not in missing:
             script.save("relay", seq=seq, time=at(seq))
     script.close()
     for seq in missing:
         trio("hold", "add", at(seq - 2), at(seq + 2), "--why", "an event")
     trio("dataset", "set", "live", "--retention", "1s", "--lateness", "100ms", "--yes")
-    eventually(lambda: digests(trio, at(419)) == [EXPIRED] * 3)
+    eventually(lambda: digests(trio, at(379)) == [EXPIRED] * 3)
 
     answers = write(trio, *(record("relay", seq=seq, time=at(seq)) for seq in missing))
 
