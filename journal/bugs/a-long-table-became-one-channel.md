@@ -8,6 +8,8 @@
 
 **Fix.** Each channel of a printed long table is a sensor, in a file and in `import_table`. Any other table is checked whole: a column that may name points, and has several values, gets it refused unless a flag settles it. A new sensor takes the class of its kin.
 
+A first version matched parts of headings, so it took `humid` for an id and `thermostat` for a status. An independent test found that, and it now goes by whole words.
+
 **Not taken.** Refusing every column of words beside one of numbers: `time,kv,breaker` is an ordinary wide table. So a long table is still missed if its values' heading is no word for "value" and its names' heading is none that we know.
 
 **Cost.** A log with a column `value` beside words under an unusual heading now needs `--text`.

@@ -13,7 +13,7 @@
 | 5,000 retired series took 36 s in each request. | Each was declared, and the refused request halved. | The catalogue refuses them. A limit of the dataset is asked about once. |
 | A byte order mark went into a name. A `conflict` advised a new `seq`. | | |
 
-**An open quote.** InfluxDB lets it swallow the rest of the body. The manual promises that a bad line costs no other, and a pipe has no end. So a quote counts as left open if none follows, or if the next one plainly opens another string. A pipe waits 5 s for that, counting only time in which it was ready to read. With no timer, one cut message would stop a bridge of numbers until 16 MiB had come.
+**An open quote.** InfluxDB lets it swallow the rest of the body. The manual promises that a bad line costs no other, and a pipe has no end. So a quote counts as left open if none follows, or if the next one plainly opens another string. A pipe waits 2 s for that, counting only time in which it was ready to read. With no timer, one cut message would stop a bridge of numbers until 16 MiB had come. An independent test found that a first 5 s outlasted the manual's lateness, that a stop in that time dropped the lines behind the quote, and that a later `s=" OK"` seemed to close it. The quotes that follow on that line now settle the last.
 
 **Cost.** A request with a rounded time takes up to a second. A tag can no longer end in a backslash.
 

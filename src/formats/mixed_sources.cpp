@@ -1,11 +1,12 @@
 #include "formats/mixed_sources.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
 
 #include "formats/characters.h"
-#include "formats/csv/header.h"
 
 namespace freezeframe::formats {
 namespace {
@@ -66,61 +67,93 @@ class Column {
   std::size_t size_;
 };
 
-using Words = std::initializer_list<std::string_view>;
-
-bool is_one_of(std::string_view name, Words words) { return std::ranges::count(words, name) > 0; }
-
-bool has_one_of(std::string_view name, Words words) {
-  return std::ranges::any_of(words, [&](auto word) { return name.find(word) != name.npos; });
-}
-
-// A wide table's headings name their quantities, which a long table's cannot.
-bool is_any_value(std::string_view name) {
-  return name.starts_with("value") || name.ends_with("value") ||
-         is_one_of(name, {"val", "reading", "data", "result", "wert", "messwert", "valeur", "valor",
-                          "valore", "verdi", "waarde"});
-}
-
-bool names_points(std::string_view name) {
-  for (const std::string_view suffix : {"name", "id", "number", "no", "index", "key"}) {
-    if (name.ends_with(suffix)) name.remove_suffix(suffix.size());
+// What a column's heading says of it.
+class Meaning {
+ public:
+  // It goes by whole words, so that `humid` is no id. They may be joined, as in `PointId`.
+  explicit Meaning(std::string_view heading) {
+    char before = ' ';
+    for (const char each : heading.substr(0, heading.find_first_of("[("))) {
+      if (absl::ascii_isalnum(each)) {
+        if (!absl::ascii_isalnum(before) ||
+            (absl::ascii_islower(before) && absl::ascii_isupper(each)))
+          words_.emplace_back();
+        words_.back() += absl::ascii_tolower(each);
+      }
+      before = each;
+    }
   }
-  return is_one_of(name, {"signal", "point", "tag", "channel", "quantity", "metric", "measurand",
-                          "variable", "parameter", "series", "ioa"});
-}
 
-bool may_name_points(std::string_view name) {
-  return name.ends_with("name") || name.ends_with("id") ||
-         is_one_of(name, {"address", "register", "key"});
-}
+  // A wide table's headings name their quantities, which a long table's cannot.
+  bool is_any_value() const {
+    return ends_in({"value", "values", "val", "reading", "payload", "wert", "messwert", "valeur",
+                    "valor", "valore", "verdi", "waarde"}) ||
+           (!words_.empty() && words_.front() == "value");
+  }
 
-// Such a column says something of the value beside it.
-bool is_a_remark(std::string_view name) {
-  return has_one_of(name, {"stat", "qual", "flag", "valid", "unit", "uom", "event", "alarm",
-                           "message", "comment", "remark", "note", "mode", "cause", "reason"}) &&
-         !has_one_of(name, {"station", "name"});
-}
+  bool names_points(bool is_text) const {
+    const auto is_such = [&](std::string_view word) {
+      for (const std::string_view suffix : {"name", "id", "number"}) {
+        if (word.ends_with(suffix)) word.remove_suffix(suffix.size());
+      }
+      return is_one_of(word, {"signal", "point", "tag", "channel", "ioa"}) ||
+             (is_text && is_one_of(word, {"quantity", "metric", "measurand", "variable",
+                                          "parameter", "series", "topic"}));
+    };
+    return !words_.empty() && (is_such(words_.back()) || (words_.size() > 1 && is_a_name() &&
+                                                          is_such(words_[words_.size() - 2])));
+  }
+
+  bool is_a_name() const {
+    return ends_in({"name", "id", "no", "number", "index", "key", "address", "register"});
+  }
+
+  // It says something of the value beside it.
+  bool is_a_remark() const {
+    return std::ranges::any_of(
+               words_,
+               [](std::string_view word) {
+                 if (word.ends_with('s') && word != "status") word.remove_suffix(1);
+                 return is_one_of(
+                     word, {"status",   "state",  "stat", "quality", "q",     "flag",  "valid",
+                            "validity", "unit",   "uom",  "engunit", "event", "alarm", "message",
+                            "comment",  "remark", "note", "mode",    "cause", "reason"});
+               }) &&
+           !is_a_name() && !names_points(true);
+  }
+
+ private:
+  using Words = std::initializer_list<std::string_view>;
+
+  static bool is_one_of(std::string_view word, Words words) {
+    return std::ranges::count(words, word) > 0;
+  }
+  bool ends_in(Words words) const { return !words_.empty() && is_one_of(words_.back(), words); }
+
+  std::vector<std::string> words_;
+};
 
 }  // namespace
 
 const Channel* find_point_channel(const Recording& recording, bool has_one_source) {
   const std::vector<Channel>& channels = recording.sensor.channels;
-  std::vector<std::string> names;
-  names.reserve(channels.size());
-  for (const Channel& channel : channels) names.push_back(plain_name(channel.name));
-  const bool has_any_value = std::ranges::any_of(names, is_any_value);
+  if (channels.size() < 2) return nullptr;
+  std::vector<Meaning> meanings;
+  meanings.reserve(channels.size());
+  for (const Channel& channel : channels) meanings.emplace_back(channel.name);
+  const bool has_any_value = std::ranges::any_of(meanings, &Meaning::is_any_value);
   // Beside the column of names, that leaves one of values.
-  const bool is_narrow = channels.size() - std::ranges::count_if(names, is_a_remark) <= 2;
-  if (channels.size() < 2 || (!has_any_value && !is_narrow)) return nullptr;
+  const bool is_narrow =
+      channels.size() - std::ranges::count_if(meanings, &Meaning::is_a_remark) <= 2;
   for (std::size_t place = 0, end = 0; const Channel& channel : channels) {
     const Column column(recording, std::exchange(end, end + channel.field.size),
                         channel.field.size);
-    const std::string& name = names[place++];
-    if (is_any_value(name) || is_a_remark(name)) continue;
+    const Meaning& meaning = meanings[place++];
     const bool is_text = channel.field.type == ChannelType::text;
-    const bool may_be_it =
-        (is_text && has_any_value) || (may_name_points(name) && (is_text || has_any_value));
-    if (!names_points(name) && (has_one_source || !may_be_it)) continue;
+    if (meaning.is_any_value() || meaning.is_a_remark() || !(is_text || has_any_value || is_narrow))
+      continue;
+    const bool may_be_it = meaning.is_a_name() || (is_text && has_any_value);
+    if (!meaning.names_points(is_text) && (has_one_source || !may_be_it)) continue;
     // Numbers that never recur count the rows.
     const std::size_t distinct = column.count_distinct();
     if (distinct > 1 && (is_text || distinct < recording.size())) return &channel;

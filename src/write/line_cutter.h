@@ -15,7 +15,7 @@ class LineCutter {
   static constexpr std::size_t line_size_max = 16 << 20;
 
   // A string's sender has so long to close it. The lines behind an open quote wait meanwhile.
-  static constexpr Duration quote_awaited = std::chrono::seconds(5);
+  static constexpr Duration quote_awaited = std::chrono::seconds(2);
 
   // It is given the line's number, from 1, and its text unless that was too long.
   using Each = std::function<void(std::size_t, std::optional<std::string_view>)>;

@@ -62,6 +62,14 @@ std::size_t find_line_break(std::string_view text, std::size_t at) {
   return std::min(text.find('\n', at), text.size());
 }
 
+// On the rest of its line.
+bool has_odd_quotes_after(std::string_view text, std::size_t at) {
+  const std::string_view line = text.substr(0, find_line_break(text, at));
+  bool is_odd = false;
+  while ((at = find_closing_quote(line, at + 1)) < line.size()) is_odd = !is_odd;
+  return is_odd;
+}
+
 bool is_space(char each) { return each == ' ' || each == '\t' || each == '\r'; }
 
 // Files that were joined may each have a byte order mark.
@@ -149,7 +157,7 @@ std::optional<std::size_t> end_of_point(std::string_view text, std::size_t at, b
     if (at == text.size()) return may_go_on ? std::nullopt : std::optional(end);
     const bool ends_a_value = at + 1 == text.size() || ends_a_token(text[at + 1]);
     // Such a quote opens a string of a later line.
-    if (at > end && !ends_a_value && text[at - 1] == '=') break;
+    if (at > end && text[at - 1] == '=' && (!ends_a_value || has_odd_quotes_after(text, at))) break;
     // A sender that escapes no quotes has them in pairs, and its string goes on after each pair.
     is_malformed |= !ends_a_value;
     if (at > end) end = find_line_break(text, at);

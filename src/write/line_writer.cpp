@@ -184,6 +184,7 @@ Result<> LineWriter::read_all() {
     } else {
       cutter_.waited(waited);
     }
+    while (stops && cutter_.awaits_a_quote()) cutter_.waited(LineCutter::quote_awaited);
     if (stops && cutter_.unfinished()) {
       line_number_ = *cutter_.unfinished();
       refuse_line("it had not ended when the writer was stopped");

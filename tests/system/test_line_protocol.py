@@ -4,6 +4,7 @@ import gzip
 import http.client
 import json
 import time
+from subprocess import PIPE
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from typing import Any
 
@@ -203,3 +204,15 @@ def test_status_names_a_series_that_an_earlier_release_read_otherwise(site: Site
     assert note.count("plant") == 2
     site.cluster("sensors", "point,path=??plant/v", "--retire")
     assert "before 0.11.0" not in site.cluster("status").stdout
+
+
+def test_a_stop_takes_the_lines_behind_an_open_quote(trio: Cluster) -> None:
+    writer = trio.spawn("write", "--format", "line", "--slot", "bridge", "--spool",
+                        trio.dir / "spool", stdin=PIPE, stdout=PIPE)
+    assert writer.stdin and writer.stdout
+    writer.stdin.write('a v=1\nb s="open\na v=2\n')
+    writer.stdin.flush()
+    assert writer.stdout.readline()
+    writer.terminate()
+    statuses = [json.loads(answer)["status"] for answer in writer.stdout]
+    assert statuses in (["invalid", "saved"], ["invalid", "spooled"])

@@ -42,6 +42,10 @@ TEST(LongTables, PointsThatShareNoTimesAreNotMerged) {
   for (const auto& [headings, first, second] : {std::array{"name,value", "kv", "hz"},
                                                 {"Messstelle,Wert", "kv", "hz"},
                                                 {"point,value", "17", "18"},
+                                                {"state_variable,value", "kv", "hz"},
+                                                {"UnitId,kw", "1", "2"},
+                                                {"thermostat,value", "a", "b"},
+                                                {"Object Address,value", "1", "2"},
                                                 {"quantity,x", "kv", "hz"},
                                                 {"meter_id,value", "1", "2"}}) {
     const std::string text = one_after_another(headings, first, second);
@@ -59,6 +63,10 @@ TEST(LongTables, NamingTheSensorDoesNotMergeItsSignals) {
 TEST(LongTables, AStateBesideAReadingIsAChannel) {
   EXPECT_THAT(sensors_in(one_after_another("breaker,kv", "open", "closed")),
               ElementsAre("file breaker[] kv[]"));
+  EXPECT_THAT(sensors_in(one_after_another("grid,kw", "on", "off")),
+              ElementsAre("file grid[] kw[]"));
+  EXPECT_THAT(sensors_in(one_after_another("quantity,price", "1", "2")),
+              ElementsAre("file quantity[] price[]"));
   EXPECT_THAT(sensors_in(one_after_another("quality,value", "good", "suspect")),
               ElementsAre("file quality[] value[]"));
 }

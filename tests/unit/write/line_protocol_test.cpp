@@ -174,6 +174,12 @@ TEST(LineProtocol, AQuoteThatIsLeftOpenIsNotClosedByALaterString) {
               ElementsAre(HasSubstr("no closing quote"), "2: b/v 1", "3: c/s <t>", "3: c/e <>"));
 }
 
+TEST(LineProtocol, NorByOneThatBeginsAsIfItEndedAValue) {
+  EXPECT_THAT(read_points("a s=\"C:\\\"\nb v=1\nc s=\" OK\"\nd s=\"x\ny=\",t=\"z\""),
+              ElementsAre(testing::StartsWith("1: "), "2: b/v 1", "3: c/s < OK>", "4: d/s <x\ny=>",
+                          "4: d/t <z>"));
+}
+
 TEST(LineProtocol, AByteOrderMarkIsNoPartOfAName) {
   EXPECT_THAT(read_points("\uFEFFa v=1\n\uFEFF# b\n\uFEFFc v=2"),
               ElementsAre("1: a/v 1", "3: c/v 2"));
