@@ -429,6 +429,7 @@ Uptime HostedGroup::on_turn(Now now) {
   }
   if (phase_ == Phase::running && parts_->replica.retired()) {
     retired_by_ = parts_->replica.state().committed;
+    vacancy_.reset();  // It will not hear how that ends.
     close();
   }
   if (phase_ == Phase::failed && failure_.code != ErrorCode::no_space) parts_.reset();
