@@ -14,4 +14,4 @@
 
 **Tests.** `ASecondGroup.KeepsItsDirectorysWriterWhileAnotherLinkFlaps`, `HasThreeVotersThoughTheWriterKeepsChanging` and `TakesANodeBackUnderTheNextWriter`.
 
-**What the fix broke.** An independent test let a node take its place back, replaced it by hand with the same spare, and changed the writer. The replicas still told of the vacancy, so the replacement was undone. A replica now forgets a vacancy once the stand-in has left its roster. `StaysWhereAnOperatorPutsItOnceAVacancyHasEnded` has the case.
+**What the fix broke.** An independent test let a node take its place back, replaced it by hand with the same spare, and changed the writer. The replicas still told of the vacancy, so the replacement was undone. A replica now forgets a vacancy once the stand-in has left its roster, or it has left itself. `StaysWhereAnOperatorPutsItOnceAVacancyHasEnded` has the case, but passed without the second rule, which only the run on real processes showed to be needed.
