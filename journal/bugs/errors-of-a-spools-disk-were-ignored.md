@@ -10,4 +10,6 @@
 
 **Cost.** A server with no `--slot` and a full disk takes no write at its first start, even if the cluster is well.
 
+**Found afterwards.** On a full disk, a run could not rewrite the marker of a run that it had overlapped, and so let the frontier pass that run's records. It now borrows the files, as from a run that hangs.
+
 **Tests.** `test_a_server_takes_no_write_until_it_has_stored_its_slot`, `test_a_catalogue_that_cannot_be_read_is_not_replaced`.

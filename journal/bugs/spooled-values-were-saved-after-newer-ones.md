@@ -12,4 +12,6 @@
 
 **Wrong guess.** Putting the moved parcels behind the leftovers is not enough. The present group may open first, and then passes the leftovers back to the first group a turn at a time, each in front of the last.
 
+**Found afterwards.** An independent test showed three more ways past that last rule: the writer was only away, or either record had a `seq`. For callers' writers it now covers those. `test_a_spooled_value_does_not_replace_another_writers_newer_one` has them.
+
 **Tests.** `OfAMovedSensor`, `LeftRecords`, `test_a_moved_sensors_values_keep_their_order_and_times`.

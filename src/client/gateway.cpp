@@ -14,6 +14,7 @@
 #include "client/gateway_thread.h"
 #include "client/kept_doubts.h"
 #include "client/timing.h"
+#include "directory/health.h"
 #include "directory/scope.h"
 #include "runtime/clock.h"
 #include "runtime/monitoring/log.h"
@@ -116,6 +117,52 @@ std::optional<Instant> time_unless_right(Admin& admin, const std::function<Insta
   return shown.size() < 2 ? std::nullopt : std::optional(shown[(shown.size() - 1) / 2]);
 }
 
+// Takes out those that another writer has had since this slot's last run: their groups show no gap
+// that goes on, and no claim of the slot. That writer may be between two records. One whose groups
+// do not all answer stays.
+std::vector<SensorId> take_handed_over(Admin& admin, const std::string& dataset,
+                                       const std::string& slot, std::vector<SensorId>& sensors) {
+  if (sensors.empty()) return {};
+  const CatalogPtr catalog = admin.cached();
+  const auto groups_of = [&](SensorId id) {
+    const Sensor& sensor = *catalog->find(dataset)->find(id);
+    std::vector<GroupId> groups = sensor.former_groups;
+    groups.push_back(sensor.group);
+    return groups;
+  };
+  std::map<GroupId, Nodes> asked;
+  for (const SensorId id : sensors) {
+    for (const GroupId each : groups_of(id)) {
+      const Group* group = asked.contains(each) ? nullptr : catalog->find(each);
+      if (group != nullptr) asked[each] = replicas_of(*group);
+    }
+  }
+  ClusterStatus status = admin.ask_replicas(asked, AskStatus{}, 100ms);
+  std::map<GroupId, std::set<SensorId>> awaited;
+  for (const auto& [group, replicas] : status) {
+    const ReplicaStatus* best = best_informed(replicas);
+    if (best == nullptr) continue;
+    std::set<SensorId>& own = awaited[group];
+    for (const Absence& absence : best->config->absences) {
+      if (absence.to == end_of_time && !absence.until_record)
+        own.insert(absence.sensors.begin(), absence.sensors.end());
+    }
+    for (const Stream& stream : best->config->streams) {
+      if (!stream.closed && stream.owner.starts_with(slot + " (process "))
+        own.insert(stream.claims.begin(), stream.claims.end());
+    }
+  }
+  const auto stays = [&](SensorId id) {
+    return std::ranges::any_of(groups_of(id), [&](GroupId group) {
+      return !awaited.contains(group) || awaited.at(group).contains(id);
+    });
+  };
+  const auto rest = std::ranges::stable_partition(sensors, stays);
+  std::vector<SensorId> handed_over(rest.begin(), rest.end());
+  sensors.erase(rest.begin(), rest.end());
+  return handed_over;
+}
+
 }  // namespace
 
 // Adds to the core's thread the one that keeps in touch with the directory.
@@ -155,8 +202,9 @@ class Gateway::Impl {
     if (const auto time = time_unless_right(*admin_, [this] { return thread_.wall_clock(); })) {
       thread_.call([&](Core& core, Now now) { core.start_keys_at({*time, now.steady}); });
     }
-    if (const std::vector<SensorId> former = former_->recall(dataset_in(catalog()));
-        !former.empty()) {
+    std::vector<SensorId> former = former_->recall(dataset_in(catalog()));
+    former_->forget(take_handed_over(*admin_, dataset_, spool_.slot, former));
+    if (!former.empty()) {
       TRY(hire_carriers(former));
       TRY(thread_.call([&](Core& core, Now now) { return core.adopt(former, now); }));
     }

@@ -197,14 +197,16 @@ class SpoolDisk final : public SpoolFolder {
       if (other == own || !has_leftovers(other)) continue;
       Result<FolderLock> lock = FolderLock::take(other);
       if (!lock) continue;
-      if (!*lock) {
-        for (const auto& [serial, name] : record_files_in(other).value_or(RecordFiles()))
-          others.in_use.push_back(other / name);
-      } else if (Result<EndedSpool> ended = read_ended_spool(other, std::move(*lock))) {
-        others.ended.push_back(std::move(*ended));
-      } else {
-        log_spool_failure(ended.error());
+      if (*lock) {
+        Result<EndedSpool> ended = read_ended_spool(other, std::move(*lock));
+        if (ended) {
+          others.ended.push_back(std::move(*ended));
+          continue;
+        }
+        log_spool_failure(ended.error());  // On a full disk its files can still be borrowed.
       }
+      for (const auto& [serial, name] : record_files_in(other).value_or(RecordFiles()))
+        others.in_use.push_back(other / name);
     }
     return others;
   }

@@ -15,6 +15,7 @@ from typing import Any
 import pytest
 from disks import fill, make_room, small_disks
 from harness import PATIENCE_S, Cluster, eventually, pause_process
+from known_bugs import known_bug
 from namespaces import dropping
 from nodes import dead, paused, status
 from python_package import FOLDER
@@ -173,6 +174,54 @@ def test_a_former_sensor_is_left_to_its_new_writer(trio: Cluster, slot: list[Any
         return is_free
 
     eventually(is_left)
+
+
+def test_a_former_sensor_is_left_to_a_writer_that_is_between_two_records(trio: Cluster,
+                                                                         slot: list[Any]) -> None:
+    def is_left() -> bool:
+        """A group that is slow to answer at the start is taken to be down."""
+        write(trio, record("leaves"), args=slot)
+        assert verdict(trio, record("leaves")) == "saved"
+        former = Script(trio, *slot)
+        accept(former, 0, sensor="stays")
+        is_free = verdict(trio, record("leaves")) == "saved"
+        former.close()
+        return is_free
+
+    eventually(is_left)
+
+
+@known_bug("a writer that starts in an outage takes back a sensor that it has handed over",
+           fails_at="is_free")
+def test_a_former_sensor_is_left_though_its_group_is_down_at_the_start(cluster: Cluster,
+                                                                       slot: list[Any]) -> None:
+    add_to_group_1(cluster, "leaves")
+    write(cluster, record("leaves"), args=slot)
+    eventually(lambda: verdict(cluster, record("leaves")) == "saved")
+    with paused(cluster, *GROUP_1):
+        former = Script(cluster, *slot)
+        accept(former, 0, sensor="other-0")
+    values_since(cluster, "@1")
+    is_free = verdict(cluster, record("leaves")) == "saved"
+    assert is_free
+
+
+@pytest.mark.parametrize("case", ["stayed up", "newer has a seq", "older has a seq"])
+def test_a_spooled_value_does_not_replace_another_writers_newer_one(trio: Cluster, slot: list[Any],
+                                                                    case: str) -> None:
+    writer = Script(trio, *slot)
+    accept(writer, 0)
+    await_values(trio, "@1", [0])
+    with dead(trio):
+        counted = {"seq": 1} if case == "older has a seq" else {}
+        assert writer.write(record("breaker", 1, **counted))["status"] == "spooled"
+        pause_process(writer.process.pid) if case == "stayed up" else writer.process.kill()
+    counted = {"seq": 1} if case == "newer has a seq" else {}
+    eventually(lambda: verdict(trio, record("breaker", 2, **counted)) == "saved")
+    values_since(trio, "@1")  # It is final.
+    writer.process.send_signal(signal.SIGCONT) if case == "stayed up" else Script(trio, *slot)
+    eventually(lambda: 1 in values_since(trio, "@1", "--with-late"))
+    assert values_since(trio, "@1")[-1] == 2
 
 
 def test_a_spool_of_another_cluster_is_named(make_cluster: Callable[..., Cluster],

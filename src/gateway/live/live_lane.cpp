@@ -270,12 +270,20 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
 // lifted.
 bool LiveLane::is_overtaken(std::uint32_t index, const Offer& offer, Instant base,
                             const Arrival& arrival) {
-  if (!is_untimed(offer.flags) || !context_.is_left(arrival) || !is_automatic(offer.key))
-    return false;
+  // A caller's own records may be overtaken too, by another writer's between two of its streams.
+  const bool is_callers = context_.dates_untimed() && context_.setup.options.adopts_on_arrival;
+  const bool is_old =
+      context_.is_left(arrival) || (is_callers && arrival.earliest < group_.stream.asked_at());
+  if (!is_untimed(offer.flags) || !is_old) return false;
   const auto latest = group_.sensors.stamper(index).tail(offer.key.sensor).latest;
-  if (!latest || latest->stamp.instant <= base || !is_automatic(latest->key)) return false;
+  if (!latest || latest->stamp.instant <= base) return false;
+  if (!is_automatic(latest->key)) {
+    return is_callers && !is_of_one_count(latest->key, offer.key) &&
+           latest->stamp.instant <= group_.drafts.seal();
+  }
   const Instant made{Duration{std::min<std::uint64_t>(latest->key.seq, INT64_MAX)}};
-  return latest->key.seq > offer.key.seq && made > base + key_lead_max;
+  return (is_automatic(offer.key) ? latest->key.seq > offer.key.seq : is_callers) &&
+         made > base + key_lead_max;
 }
 
 // The missing record may have a cause that is stamped later than this one would be. Then it could
