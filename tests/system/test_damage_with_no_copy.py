@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import Cluster, eventually
 from nodes import dead
 from test_tier import flip_a_byte
@@ -31,7 +32,8 @@ def test_a_block_that_nobody_can_roll_up_does_not_stop_the_retention(trio: Clust
     eventually(lambda: digests(trio, written.end) == [EXPIRED] * 3)
 
 
-def test_a_damaged_object_does_not_stop_the_retention(site: Site) -> None:
+@pytest.mark.parametrize("restarts", [0, 4])
+def test_a_damaged_object_does_not_stop_the_retention(site: Site, restarts: int) -> None:
     cluster = site.tiered(store := site.folder())
     written = fill(cluster)
     await_eviction(cluster)
@@ -39,7 +41,7 @@ def test_a_damaged_object_does_not_stop_the_retention(site: Site) -> None:
         flip_a_byte(path)
     cluster(*ROLLUPS, expect=None)  # It is saved, though the tier may have trouble by now.
     # These two forget whom they have asked, and so fall behind one that has deleted the span.
-    for node in (1, 2) * 4:
+    for node in (1, 2) * restarts:
         time.sleep(1.5)
         with dead(cluster, node):
             pass

@@ -51,6 +51,13 @@ def is_held(cluster: Cluster) -> bool:
     return "not stable" in cluster("at", now(), "--wait", "2s", expect=None).stderr
 
 
+def is_free(cluster: Cluster) -> bool:
+    """A picture of the present is answered within two seconds of its instant."""
+    instant = time.time_ns()
+    done = cluster("at", f"@{instant}", "--wait", "2s", expect=None)
+    return done.returncode == 0 and time.time_ns() - instant < 2.5 * 10**9
+
+
 def late_among(cluster: Cluster, numbers: list[int]) -> list[int]:
     """Waits for their verdicts."""
     def judged() -> set[int]:
@@ -69,12 +76,12 @@ def test_a_device_that_is_away_delays_no_picture_unless_it_is_never_given_up(
         south.skip = 10**9
     else:
         south.close()
-    eventually(lambda: "device_away" in gateway.log() and not is_held(trio))
+    eventually(lambda: "device_away" in gateway.log() and is_free(trio))
     assert gateway.reload('give_up_after = "never"\n' + listed(north, south)) == "reloaded"
     eventually(lambda: is_held(trio))
     keys = 'give_up_after = "never"\nlateness = "1s"'
     assert gateway.reload(listed(north, south, keys=keys)) == "reloaded"
-    eventually(lambda: not is_held(trio))
+    eventually(lambda: is_free(trio))
 
 
 def test_a_pair_gives_up_a_device_that_neither_hears(
@@ -85,13 +92,14 @@ def test_a_pair_gives_up_a_device_that_neither_hears(
     wait_for_frames(south)
     south.close()
     eventually(lambda: all("device_away" in gateway.log() for gateway in pair))
-    eventually(lambda: not is_held(trio))
+    eventually(lambda: is_free(trio))
 
 
 def test_a_stall_within_the_lateness_costs_no_frame_and_no_connection(trio: Cluster,
                                                                       counting: Counting) -> None:
     trio("dataset", "set", "live", "--lateness", "8s")
     gateway = Gateway(trio, listed(counting))
+    wait_for_frames(counting)
     with counting.between_reports:
         first = len(counting.sent)
         time.sleep(3.5)
@@ -111,12 +119,12 @@ def test_a_device_that_is_told_to_send_again_has_no_late_frame(trio: Cluster, sc
         address = f"{scheme}://{device.address}"
         gateway = Gateway(trio, f'devices = [{{ address = "{address}", cfg = 2 }}]')
         wait_for_frames(device)
-    eventually(lambda: "device_away" in gateway.log() and not is_held(trio))
+    eventually(lambda: "device_away" in gateway.log() and is_free(trio))
     time.sleep(1)
     with contextlib.closing(Device(host, 4712, delay=0.8)) as device:
         device.shy = is_shy
         wait_for_frames(device)
-        assert late_among(trio, device.sent[:25]) == []
+        assert late_among(trio, device.sent[:]) == []
 
 
 @known_bug("the first frames of a device that was away are for final instants",
@@ -127,7 +135,7 @@ def test_a_device_that_returns_by_itself_has_no_late_frame(trio: Cluster) -> Non
         gateway = Gateway(trio, listed(device))
         wait_for_frames(device)
         device.skip = 10**9
-        eventually(lambda: "device_away" in gateway.log() and not is_held(trio))
+        eventually(lambda: "device_away" in gateway.log() and is_free(trio))
         first, device.skip = len(device.sent), 0
         wait_for_frames(device)
         assert late_among(trio, device.sent[first:]) == []
@@ -162,7 +170,8 @@ def test_a_frame_that_one_pmu_leaves_out_is_waited_for_only_if_an_operator_set_t
         trio: Cluster) -> None:
     """The gateway chooses twice the delay."""
     with contextlib.closing(Device(private_host(), 4712, delay=1.5)) as device:
-        Gateway(trio, listed(device))
+        gateway = Gateway(trio, listed(device))
+        eventually(lambda: "lateness_raised" in gateway.log())
         eventually(lambda: not holds_for_a_missing_frame(trio, device))
         trio("dataset", "set", "live", "--lateness", "1m")
         eventually(lambda: holds_for_a_missing_frame(trio, device))

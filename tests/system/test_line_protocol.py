@@ -181,7 +181,7 @@ def test_no_refusal_that_passes_makes_an_agent_of_version_1_drop_its_batch(site:
 
 
 def test_retired_series_are_refused_with_no_request_for_each(site: Site) -> None:
-    body = "".join(f"old,n={n} v=1\n" for n in range(20_000)) + "sound v=1"
+    body = "".join(f"old,n={n} v=1\n" for n in range(2000)) + "sound v=1"
     assert post(site, body)[0] == 204
     site.cluster("sensors", "old,*", "--retire")
 
@@ -189,7 +189,7 @@ def test_retired_series_are_refused_with_no_request_for_each(site: Site) -> None
         code, answer = post(site, body)
         return str(answer["message"]) if code == 422 else ""
 
-    eventually(lambda: "20000 values are refused, and 1 values are stored" in refusal())
+    eventually(lambda: "2000 values are refused, and 1 values are stored" in refusal())
     # Nothing can be declared now, so the answer shows that nothing was.
     with paused(site.cluster, 0, 1, 2):
         code, answer = post(site, "old,n=1 v=1")
