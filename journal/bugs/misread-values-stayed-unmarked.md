@@ -18,6 +18,8 @@
 
 **Cost.** After a change in a pair, sound values are marked too, for `cfg_every` and 2 s. A sensor that the PMU left long ago gets a span in which it has no records. A directory of 0.10.0 refuses a retired sensor's mark, which waits in the spool until that is upgraded.
 
+**A sixth way.** An independent test of this fix raised bit 10 while a request was being answered. The answer told of an earlier, unannounced change, and the bit excused it. A bit now counts only if it was up before the request.
+
 **What is left.** A device that does not count its changes can still hide one behind an announcement that begins before the next request. To ask as the bit rises would not help, since the answer may be the configuration that is to come.
 
 **Tests.** `test_a_standby_that_sees_a_change_first_marks_what_its_partner_goes_on_to_misread`, `test_a_sensor_that_is_left_before_the_change_is_seen_is_marked`, `test_a_configuration_that_no_frame_follows_marks_the_values_before_it`, `Scales.*`.

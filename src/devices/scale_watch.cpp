@@ -148,9 +148,11 @@ std::vector<std::size_t> ScaleWatch::misread_before(const c37::StreamConfig& nex
     const bool has_changed = is_by_place
                                  ? place >= next.pmus.size() || !is_unchanged(next.pmus[place])
                                  : std::ranges::none_of(next.pmus, vouches);
-    // In version 1, a bit that has been up from the start may tell of the change before.
+    // In version 1, a bit that has been up from the start may tell of the change before. And an
+    // answer that was asked for before the bit rose may tell of an earlier one.
     const Bit& bit = bits_[place];
-    const bool was_announced = announces(bit) && (version_ > 1 || bit.seen_down);
+    const bool was_announced =
+        announces(bit) && (version_ > 1 || bit.seen_down) && bit.up_since <= next_confirmed_at_;
     const bool rises = is_by_place && frame != nullptr && bit.seen_down && !bit.up_since &&
                        is_up(*frame, bit.offset);
     const bool has_more_changes = std::ranges::any_of(next.pmus, [&](const c37::Pmu& pmu) {

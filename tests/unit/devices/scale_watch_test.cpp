@@ -88,6 +88,9 @@ TEST_F(Scales, AnAnnouncementAccountsForOnlyOneChange) {
   read(103, 120);
   next.pmus[0].phasors[0].scale = 10;
   next.pmus[0].change_count = 1;
+  watch.confirm(std::make_shared<const c37::StreamConfig>(next), second(102));
+  EXPECT_THAT(misread(), ElementsAre(0)) << "it was asked for before the bit rose";
+  watch.confirm(std::make_shared<const c37::StreamConfig>(next), second(120));
   EXPECT_THAT(misread(), IsEmpty());
   next.pmus[0].change_count = 2;
   EXPECT_THAT(misread(), ElementsAre(0));
