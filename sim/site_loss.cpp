@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "world/describe.h"
 
 namespace freezeframe::sim {

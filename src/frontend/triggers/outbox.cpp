@@ -74,6 +74,7 @@ bool Outbox::has_ended() const {
 
 void Outbox::request_stop() {
   std::vector<std::stop_source> threads;
+  threads.reserve(lines_.size());
   std::unique_lock lock(mutex_);
   for (Line& line : lines_) threads.push_back(line.thread.get_stop_source());
   lock.unlock();
