@@ -256,6 +256,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A newcomer's copy got it replaced](a-newcomers-copy-got-it-replaced.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
 - [A node of 0.6.0 that was down could come to serve a dataset with classes](a-silent-old-node-got-a-class.md)
+- [A node that could not listen said "Invalid argument"](a-node-that-could-not-listen-said-invalid-argument.md)
 - [A node that was cut off deposed the directory's writer](a-node-that-was-cut-off-deposed-the-directorys-writer.md)
 - [A node took up another authority's credential](a-foreign-credential.md)
 - [A notice left out a gap before the first record](a-notice-left-out-a-first-gap.md)

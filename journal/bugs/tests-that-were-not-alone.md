@@ -20,3 +20,7 @@
 | The first gateway | One, at the first pause of 100 ms. It was the standby from then on. |
 
 So a takeover needs the writer itself to stall for about 80 ms, or the test's relays, which are threads of one Python process. That takeover is right. The test needs a quiet machine, as its mark says, and now gets one. The failed run's logs are gone, so which of the two stalled is not known.
+
+## A lost site's copies, on crowded cores
+
+`test_a_site_is_lost_under_load_and_gets_its_copies_back` failed once, in a run whose admission of tests was switched off. Six copies on nine cores failed 2 of 12 times with the new code and none with 0.10.0, which looked like a regression. With the cores swapped it was none against 9 of 12. Both releases send the same bytes through the test's relays, whose one Python process needs up to 0.9 of a core. Once it falls behind, the sites are cut off from each other.

@@ -208,7 +208,7 @@ EventLoop::~EventLoop() { stop(); }
 
 void EventLoop::run(Machine& machine) {
   state_->give_thread(nullptr);
-  state_->thread.join();
+  if (state_->thread.joinable()) state_->thread.join();  // It may have been stopped already.
   state_->run(machine);
 }
 
