@@ -146,6 +146,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A forced recovery on a newcomer lost all history](a-forced-recovery-on-a-newcomer-lost-all-history.md)
 - [A forked child hung on a notice](a-child-hung-on-a-notice.md)
 - [A former class stopped a sensor's present one](a-former-class-stopped-a-sensors-present-one.md)
+- [A former gateway took its tags back](a-former-gateway-took-its-tags-back.md)
 - [A former self pushed its successor out](a-former-self-pushed-its-successor-out.md)
 - [A frame from the future was saved after it had waited](a-future-frame-that-waited.md)
 - [A frame from the future was shown as a late record](a-future-frame-shown-as-late.md)

@@ -7,6 +7,7 @@
 #include "directory/doubt_intervals.h"
 #include "directory/labels.h"
 #include "directory/names.h"
+#include "directory/origins.h"
 #include "directory/placement.h"
 #include "wire/angle_setting.h"
 
@@ -84,6 +85,17 @@ bool says_nothing_new(const SensorSpec& spec, const Sensor& sensor) {
          (!given.path_delay || given.path_delay == sensor.timing.path_delay);
 }
 
+// A gateway changes a tag by sending them all, with nothing else, as its catalogue has them.
+// Another gateway may have taken the sensor to another device since, and would wait for it for
+// ever.
+bool is_of_a_former_gateway(const SensorSpec& spec, const Sensor& sensor) {
+  const auto gateway = std::ranges::find(spec.tags, devices::gateway_tag, &Tag::key);
+  return is_a_gateways(sensor) && describe_a_device(spec.tags) && spec.timing == Timing{} &&
+         spec.installation == Installation{} && gateway != spec.tags.end() &&
+         std::ranges::count(sensor.tags, *gateway) == 0 &&
+         devices::origin_of(spec.tags) != devices::origin_of(sensor.tags);
+}
+
 // A gateway may learn only after a sensor was retired that its last values are in doubt.
 bool only_judges_values(const SensorSpec& spec, const Sensor& sensor) {
   const auto other_tags = [](std::vector<Tag> tags) {
@@ -115,7 +127,9 @@ Result<SensorFacts> facts_after_registering(const Sensor& sensor, const SensorSp
                 describe_channels(spec.channels));
   }
   SensorFacts facts = facts_of(sensor);
-  if (!is_a_gateways(sensor) || describe_a_device(spec.tags)) {
+  if (is_of_a_former_gateway(spec, sensor)) {
+    keep_doubts(facts.tags, spec.tags);
+  } else if (!is_a_gateways(sensor) || describe_a_device(spec.tags)) {
     if (!spec.tags.empty()) facts.tags = keeping_angle_tags(spec.tags, sensor.tags);
     keep_doubts(facts.tags, sensor.tags);
     if (spec.timing != Timing{}) facts.timing = spec.timing;
