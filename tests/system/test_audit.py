@@ -11,13 +11,14 @@ from harness import PROGRAM, ROOT
 
 AUDIT = ROOT / "tests" / "audit"
 sys.path.insert(0, str(AUDIT))
+from audit.bays import first_unheld  # noqa: E402
 from audit.checker import check  # noqa: E402
 from audit.frames import NEVER, Refusal, Subscription  # noqa: E402
 from audit.lag import check_lags  # noqa: E402
 from audit.record import (Backup, Gap, Hold, Ill, Lags, Read, Record, Row,  # noqa: E402
                           Status, Write)
 
-S = 10**9
+MS, S = 10**6, 10**9
 
 # Each of these is played in a run of its own.
 NO_RIGHT_CLOCK = ["start_group_with_no_right_clock", "start_group_with_one_wrong_time"]
@@ -53,6 +54,14 @@ def test_every_promise_holds_with_a_tier_that_fails(tmp_path: Path) -> None:
 def test_triggers_miss_no_fault_while_sensors_and_nodes_come_and_go(tmp_path: Path) -> None:
     audit(tmp_path, "--seed", "3", "--seconds", "30", "--triggers", "--only", "replace_watcher",
           "kill_node", "kill_cluster")
+
+
+@pytest.mark.parametrize(("starts_ms", "kept_to_ms"), [
+    ([0], 101), ([0, 352], 101), ([0, 348], 449), ([696, 0, 348, 1100], 797)])
+def test_the_audit_awaits_the_expiry_of_no_instant_that_the_next_hold_keeps(
+        starts_ms: list[int], kept_to_ms: int) -> None:
+    spans = [(start * MS, (start + 100) * MS) for start in starts_ms]
+    assert first_unheld(100 * MS, spans) == kept_to_ms * MS + 1
 
 
 def test_writers_with_spools_and_a_consumer_lose_and_repeat_nothing(tmp_path: Path) -> None:

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from .jobs import start, wait_for
-from .record import CLASSES, EXPIRED, HOLD_TRAIL, Breach, Record
+from .record import CLASSES, EXPIRED, HOLD_LEAD, HOLD_TRAIL, Breach, Record
 from .scene import Scene
 from .site import PATIENCE_S, Client, roster_of
 from .values import nanos
@@ -44,9 +44,18 @@ class Faults:
                 yield Breach("D82", f"the trigger '{name}' did not keep the faults {sorted(gone)}")
 
 
+def first_unheld(at: int, spans: list[tuple[int, int]]) -> int:
+    """The first instant from this one on that may expire, beside holds of those spans."""
+    for first, last in sorted(spans):
+        if first - HOLD_LEAD <= at <= last + HOLD_TRAIL:
+            at = last + HOLD_TRAIL + 1
+    return at
+
+
 class Bays:
     def __init__(self, client: Client, record: Record, seed: int, has_classes: bool) -> None:
         self.faults = Faults()
+        self.hindrance = ""  # Why the last review left a hold unread.
         self._steps = ["fault"] * 4 + ["NaN", "NaN", "rename", "rename", "retire", "misfit"]
         self._steps += ["move"] * 2 * has_classes
         self._client, self._record, self._draw = client, record, random.Random(seed)
@@ -103,25 +112,32 @@ class Bays:
     def review(self) -> bool:
         """Reads each hold that the retention has passed, and says whether that is all of them."""
         listed = self._operate("trigger", "list")
-        return bool(listed) and all([self._review(each) for each in listed["triggers"]])
+        self.hindrance = "" if listed else "`trigger list` failed"
+        triggers = listed["triggers"] if listed else []
+        spans = [(nanos(hold["from"]), nanos(hold["to"]))
+                 for each in triggers for hold in each["holds"]]
+        for each in triggers:
+            self.hindrance += self._review(each, spans)
+        return not self.hindrance
 
-    def _review(self, trigger: Any) -> bool:
+    def _review(self, trigger: Any, spans: list[tuple[int, int]]) -> str:
+        """Gives what kept it from reading every hold."""
         name, holds = trigger["name"], trigger["holds"]
         factor = 2 if trigger["derive"] else 1
         self.faults.fired[name] = [round(each["value"] / factor) for each in trigger["firings"]]
         for hold in [hold for hold in holds if hold["id"] in self._read][:-HOLDS_LEFT]:
             self._operate("hold", "drop", hold["id"])
         for hold in (hold for hold in holds if hold["id"] not in self._read):
-            past = nanos(hold["to"]) + HOLD_TRAIL + 1
-            if self._ask("digest", f"@{past}").returncode != EXPIRED:
-                return False
-            read = self._ask("range", hold["from"], hold["to"])
-            if read.returncode not in (0, EXPIRED):
-                return False
+            read = self._ask("digest", f"@{first_unheld(nanos(hold['to']), spans)}")
+            if has_passed := read.returncode == EXPIRED:
+                read = self._ask("range", hold["from"], hold["to"])
+            if not has_passed or read.returncode not in (0, EXPIRED):
+                return (f"'{name}' has checked through {trigger['checked_through']}, and for "
+                        f"{hold} {read.args[1:]} gave {read.returncode} {read.stderr!r}. ")
             self._read.add(hold["id"])
             self.faults.held.setdefault(name, set()).update(
                 json.loads(line)["values"]["v"] for line in read.stdout.splitlines())
-        return True
+        return ""
 
     def has_room(self) -> bool:
         sent = len(self.faults.saved) + len(self.faults.unanswered)
@@ -164,4 +180,6 @@ def bays(client: Client, record: Record, seed: int, has_classes: bool) -> Iterat
     wait_for(record, "each bay's fault to be held",
              lambda: site.review() and site.faults.saved and not any(site.faults.breaches()))
     record.breaches += site.faults.breaches()
+    if site.hindrance:
+        record.troubles.append(f"some of the bays' holds were never read: {site.hindrance}")
     client.note(f"the bays had {len(site.faults.saved)} faults")

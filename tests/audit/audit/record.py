@@ -18,7 +18,7 @@ UNSTABLE, EXPIRED, UNAVAILABLE, UNSAFE = 3, 4, 5, 8
 MAX_SKEW = 100_000_000
 # A node's clock may be off by that much too, and it allows a writer as much again.
 AHEAD_MAX = 2 * MAX_SKEW
-HOLD_TRAIL = 1_000_000  # What a hold keeps past its span.
+HOLD_LEAD, HOLD_TRAIL = 250_000_000, 1_000_000  # What a hold keeps before and after its span.
 HANG_S = 30  # Past its wait, however busy the machine is.
 CLASSES = ("default", "other")
 ROLLUP_STEP = 20_000_000
