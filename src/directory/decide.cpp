@@ -205,6 +205,7 @@ Result<Edits> edits_for(const Catalog& catalog, const CreateDataset& change,
                 catalog.racks.size());
   }
   DatasetHead head{.name = change.name, .archive = change.archive, .settings_version = 1};
+  head.majority_frontier = !change.archive;
   TRY(take_options(change.options, head));
   Edits edits;
   for (const Nodes& roster : change.rosters) {

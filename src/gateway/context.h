@@ -12,6 +12,7 @@
 #include "gateway/policy.h"
 #include "gateway/records/parcel.h"
 #include "gateway/registrations.h"
+#include "gateway/standby/stalls.h"
 #include "wire/message.h"
 
 namespace freezeframe::gateway {
@@ -182,6 +183,7 @@ struct Context {
   boost::container::flat_map<NodeId, Uptime> heard_at;
   std::optional<Duration> round_trip;  // The shortest to any node.
 
+  Stalls stalls;
   Now now;
   Instant clock;  // The gateway's own, as of the last turn.
   Uptime clock_read_at;

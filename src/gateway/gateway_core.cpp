@@ -579,6 +579,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
 }
 
 Uptime Core::on_turn(Now now) {
+  context_.stalls.on_woken(now.steady);
   for (const Held& early : std::span(context_.doubted).subspan(doubted_dated_)) {
     Offer offer = early.offer();
     offer.waited += context_.now.steady - early.arrival.earliest;
@@ -620,8 +621,10 @@ Uptime Core::on_turn(Now now) {
   if (spool_) next = std::min(next, tend_spool());
   if (!context_.doubted.empty()) next = std::min(next, now.steady + full_poll_after);
   if (clocked_source_ != nullptr) clock_doubts_.hand_to(*clocked_source_);
-  return std::exchange(rerouted_, false) || context_.doubted.size() > doubted_dated_ ? now.steady
-                                                                                     : next;
+  if (std::exchange(rerouted_, false) || context_.doubted.size() > doubted_dated_)
+    next = now.steady;
+  context_.stalls.on_sleep(now.steady, next);
+  return next;
 }
 
 bool Core::lets_gather(const Source& source) const {

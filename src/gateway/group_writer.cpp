@@ -93,6 +93,7 @@ void GroupWriter::take_unusual(std::uint32_t index, const Offer& given) {
 
 // As long as there is a backlog, this is the path of every record.
 void GroupWriter::keep(std::uint32_t index, const Offer& offer, std::uint32_t flags, Instant base) {
+  standby_.on_record(index, context_.clock - offer.waited - base);
   const bool came_plainly =
       context_.surely_came_in_time(offer, base) &&
       (!context_.setup.options.session_of || base <= context_.clock - offer.waited + ahead_slack);
@@ -440,7 +441,11 @@ void GroupWriter::on_message(NodeId from, const GroupMessage& message) {
 }
 
 void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& message) {
-  if (group == group_.id && awaited_.on_message(from, message)) return;
+  if (group == group_.id && awaited_.on_message(from, message)) {
+    if (const auto* news = std::get_if<WriterNews>(&message))
+      standby_.on_writers_stalls(news->stalled_for);
+    return;
+  }
   Writer::on_message(from, group, message);
   late_.on_message(group, message);
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && group == group_.id) {

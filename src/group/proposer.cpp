@@ -30,6 +30,15 @@ bool awaits_a_better_member(const Config& config, const Reports& reports, const 
 
 }  // namespace
 
+Proposer::Proposer(const ReplicaState& state, PeerTable& peers, const Silence& silence,
+                   std::uint64_t seed)
+    : state_(state), peers_(peers), silence_(silence), random_(seed) {
+  requests_.allow([&state, &silence](StreamId stream) {
+    if (getenv("NO_PAUSES")) return state.allowance(); //DBG
+    return std::max(state.allowance(), silence.usual_pause_of(stream));  // V6
+  });
+}
+
 void Proposer::on_promised(Now now) {
   if (proposal_ && proposal_->term < state_.vote.promised) proposal_.reset();
   // Only a term that has had its time shows that the timeout is too short. Wedges that come out of
@@ -145,7 +154,6 @@ Uptime Proposer::first_silence_due() const {
 
 void Proposer::review(Now now) {
   watched_.clear();
-  requests_.allow_for_distance(state_.allowance());
   if (!proposal_ || now.steady >= promised_at_ + timeout()) requests_.expire(now);
   review_at_ = now.steady + timing::heartbeat;
   std::erase_if(overruled_until_, [&](const auto& entry) { return entry.second <= now.steady; });
@@ -290,7 +298,9 @@ Circumstances Proposer::circumstances(Now now) const {
 
 Duration Proposer::timeout() const {
   const unsigned doublings = std::min(std::max(promises_since_commit_, 1U) - 1, 10U);
-  const Duration usual = std::max(usual_timeout_, timing::term_timeout_min + 3 * state_.round_trip);
+  const Duration usual =
+      std::max({usual_timeout_, timing::term_timeout_min + 3 * state_.round_trip,
+                timing::patiences_per_term * (patience_ - state_.allowance())});
   return std::min(usual * (1 << doublings), timing::term_timeout_max);
 }
 

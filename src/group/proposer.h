@@ -13,8 +13,10 @@ namespace freezeframe::protocol {
 
 class Proposer {
  public:
-  Proposer(const ReplicaState& state, PeerTable& peers, const Silence& silence, std::uint64_t seed)
-      : state_(state), peers_(peers), silence_(silence), random_(seed) {}
+  Proposer(const ReplicaState& state, PeerTable& peers, const Silence& silence, std::uint64_t seed);
+
+  // The group's, as in Pace. A term takes longer where acks do.
+  void set_patience(Duration patience) { patience_ = patience; }
 
   template <class Request>
   void on_request(Request&& request, Now now) {
@@ -90,6 +92,7 @@ class Proposer {
   unsigned promises_since_commit_ = 0;
   Uptime promised_at_ = long_ago;
   Duration usual_timeout_ = timing::term_timeout_min;
+  Duration patience_{};
   Uptime barred_until_ = long_ago;  // A report has shown a config in which it may not propose.
   Uptime greet_stand_ins_at_ = long_ago;
   Uptime review_at_ = long_ago;

@@ -151,6 +151,7 @@ void Replica::on_client_message(Peer from, GroupMessage& message, Now now) {
             // A writer whose batches wait here may have no room to send more.
             if (poll.side || poll.idle || intake_.keeps_next_of(poll.stream))
               silence_.on_batch(poll.stream, Silence::Sign::alive);
+            if (poll.makes_way) on_writer_leaving(from);
             publisher_.on_poll(from, poll, now);
             if (const auto gap = intake_.gap_before(poll)) state_.send(from, *gap);
           },
@@ -342,8 +343,16 @@ void Replica::learn(const Config& committed, Now now) {
   terms_.on_committed(committed, now);
 }
 
+void Replica::on_writer_leaving(Peer writer) {
+  const StreamId stream = publisher_.streams_of(writer).front();
+  if (stream == StreamId{} || publisher_.writer_of(stream) != writer) return;
+  silence_.on_leaving(stream);
+  proposer_.review_soon();
+}
+
 void Replica::on_disconnect(Peer peer) {
   calm_until_ = long_ago;
+  on_writer_leaving(peer);
   publisher_.forget(peer);
   resumption_.forget(peer);
   clock_.on_disconnect(peer);
@@ -358,6 +367,7 @@ void Replica::advance(Now now) {
   const Uptime awake_until = std::clamp(now.steady, last_turn_, next_turn_ + timing::turn_slack);
   state_.running += awake_until - std::exchange(last_turn_, now.steady);
   state_.round_trip = peers_.round_trip(now);
+  proposer_.set_patience(delivery_.patience());
   turn_is_calm_ = advance_calmly(now);
   if (turn_is_calm_) return;
 

@@ -128,6 +128,7 @@ class Replica final : public Standing {
   void greet_successors(const Nodes& roster) const;
   void drop_unlisted(std::vector<SensorId>& claims);
   void on_append(Peer from, Append& append, Now now);
+  void on_writer_leaving(Peer writer);
   bool refuse_if_ahead(Peer from, const Batch& batch, Now now) const;
   bool has_kept(const Pledges& pledges) const;
   bool advance_calmly(Now now);

@@ -399,7 +399,9 @@ std::optional<Duration> Requests::silence_before(const Open& open) const {
       silence = std::max(silence, rival.after_silence);
     }
   }
-  return is_of_a_pair(open) ? std::max(*silence, std::min(allowance_, open.grace / 2)) : silence;
+  // One that waits for no silence knows the writer to be alive.
+  if (!is_of_a_pair(open) || silence == 0ns) return silence;
+  return std::max(*silence, std::min(allowance_(open.replaces), open.grace / 2));
 }
 
 Duration Requests::patience_with(const Stream& stream) const {

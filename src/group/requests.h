@@ -39,8 +39,8 @@ class Requests {
   void add(const Amend& amend, Now now);
   void expire(Now now);
 
-  // V6. No standby takes over after less, unless that is over half its grace.
-  void allow_for_distance(Duration allowance) { allowance_ = allowance; }
+  // No standby takes a stream over for less silence than this gives, up to half its grace.
+  void allow(std::function<Duration(StreamId)> allowance) { allowance_ = std::move(allowance); }
 
   // Makes the changes that are due, and says whether there were any. The config's cuts and bound
   // are already those of the new term, but its `term` is still the old one.
@@ -74,7 +74,7 @@ class Requests {
   std::optional<Duration> silence_before(const Open& open) const;
 
   std::map<Nonce, Pending<Open>> opens_;
-  Duration allowance_{};
+  std::function<Duration(StreamId)> allowance_ = [](StreamId) { return Duration{}; };
   std::map<Nonce, Pending<Open>> silent_standbys_;  // Less their claims.
   std::map<std::pair<StreamId, Nonce>, Pending<Finish>> finishes_;
   std::vector<Pending<Amend>> amends_;

@@ -50,11 +50,14 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
     const Instant due = clock - state_.current->settings.lateness;
     const Duration seal_age = due - std::max({seal, stream.floor, due - 1h});
     extensions_.count(stream, {batches, seal}, seal_age);
+    if (const std::optional<Duration> ended = std::exchange(entry.ended, {}); ended && working)
+      pauses_.note(stream, *ended + in_touch);
     if (batches != entry.batches) {
       const bool fetched = entry.spell.length > 0ns;  // It says nothing of the writer's hearing.
       entry = {.batches = batches,
                .shown = shown,
                .rest = entry.rest,
+               .is_leaving = entry.is_leaving,
                .deaf_for = fetched ? std::nullopt : entry.deaf_for,
                .question_age = entry.question_age};
     } else if (shown > std::max(entry.shown, batches)) {
@@ -100,6 +103,8 @@ void Silence::on_batch(StreamId stream, Sign sign) {
   if (entry.stuck_by_own_fault) return;
   const Duration silent_for = std::exchange(entry.spell, {}).in_touch;
   if (sign == Sign::alive) {
+    if (!std::exchange(entry.is_leaving, false) && !entry.ended)
+      entry.ended = silent_for - entry.rest;
     entry.heard_at = state_.running;
     extensions_.on_batch(stream);
     entry.deaf_for.reset();
@@ -110,6 +115,18 @@ void Silence::on_batch(StreamId stream, Sign sign) {
     const Duration grace = open != nullptr ? open->grace : 0ns;
     entry.deaf_for = std::max(silent_for, std::min(deaf_after, grace / 3));
   }
+}
+
+void Silence::on_leaving(StreamId stream) {
+  if (const auto found = streams_.find(stream); found != streams_.end())
+    found->second.is_leaving = true;
+}
+
+Duration Silence::usual_pause_of(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end() || found->second.is_leaving) return {};
+  const Stream* open = state_.current->find(stream);
+  return open != nullptr ? pauses_.usual_for(open->slot) : 0ns;
 }
 
 std::vector<StreamId> Silence::overdue() const {

@@ -3,6 +3,7 @@
 
 #include "base/few.h"
 #include "group/grace_extensions.h"
+#include "group/pauses.h"
 #include "group/state.h"
 #include "group/timing.h"
 #include "wire/group_messages.h"
@@ -24,6 +25,8 @@ struct StreamSilence {
   Duration undelivered_for{};
   bool stuck_by_own_fault = false;
   std::optional<Duration> heard_at;  // In running time.
+  std::optional<Duration> ended;     // The silence before a batch that has come since the count.
+  bool is_leaving = false;           // No batch has come since its writer showed that.
 
   // A deaf writer is silent for as long as it has also held the frontier, or an effect.
   std::optional<Duration> deaf_for;
@@ -40,7 +43,7 @@ class Silence {
     unfit,  // To be stored. Its writer is not heard again until its stream moves.
   };
 
-  explicit Silence(const ReplicaState& state) : state_(state), extensions_(state) {}
+  explicit Silence(const ReplicaState& state) : state_(state), extensions_(state), pauses_(state) {}
 
   // Call on each turn. `reachable` says whether a majority of the group is up, and
   // `out_of_touch_for` how long ago all of it, or any client, was last heard; `alone_for`, any
@@ -54,6 +57,12 @@ class Silence {
   // A batch has come, so its writer is there. That holds even if the disk is full, or if all that
   // comes for a while is what an overloaded link had queued: repeats, and batches beyond a gap.
   void on_batch(StreamId stream, Sign sign);
+
+  // Its writer's connection has ended, or it makes way. So its silence is no mere pause.
+  void on_leaving(StreamId stream);
+
+  // How long a silence of the stream may well be only a pause.
+  Duration usual_pause_of(StreamId stream) const;
 
   // The streams that have had no batch for longer than is usual.
   std::vector<StreamId> overdue() const;
@@ -86,6 +95,7 @@ class Silence {
 
   const ReplicaState& state_;
   GraceExtensions extensions_;
+  Pauses pauses_;
   FewByKey<StreamId, Entry, 2> streams_;
   Duration counted_to_{};
   Duration worked_at_{};

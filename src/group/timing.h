@@ -95,6 +95,7 @@ constexpr Duration fetch_timeout_max = 1s;
 // with each failure.
 constexpr Duration term_timeout_min = 10ms;
 constexpr Duration term_timeout_max = 2s;
+constexpr int patiences_per_term = 3;  // So that a slow group's first term is not given up on.
 
 // A request stands until its sender would have repeated it twice. But an Open must not outlive
 // its writer, or it would open a stream that nobody writes, which has a whole grace of its own.

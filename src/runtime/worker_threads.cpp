@@ -18,6 +18,7 @@ namespace freezeframe::runtime {
 namespace {
 
 constexpr int jobs_averaged = 16;
+constexpr std::size_t slow_by_chance_max = 3;
 
 // Eight reads at once keep a disk busy, and a node's other cores are left to the live path.
 constexpr std::size_t sharing_threads_max = 8;
@@ -205,8 +206,12 @@ void WorkerThreads::run_timed(const std::function<void()>& work) {
   const Uptime began = steady_now();
   work();
   const Duration took = steady_now() - began;
-  // With a disk in memory, a job that is a little slow has only been kept from its core.
-  const bool counts = !disk_in_memory_ || took > 25 * timing::slow_log_job;
+  slow_in_a_row_ = took > timing::slow_log_job ? slow_in_a_row_ + 1 : 0;
+  static const bool off = getenv("NO_ROW"); if (off) slow_in_a_row_ = 0; //DBG
+  // With a disk in memory, a job that is a little slow now and then has only been kept from its
+  // core.
+  const bool counts = !disk_in_memory_ || took > 25 * timing::slow_log_job ||
+                      slow_in_a_row_ > slow_by_chance_max;
   usual_log_job_ += ((counts ? took : 0ns) - usual_log_job_) / jobs_averaged;
 }
 

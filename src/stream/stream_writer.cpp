@@ -144,6 +144,14 @@ void StreamWriter::take_over_after(Duration silence, Instant hears_from) {
   open_.after_silence = silence;
 }
 
+void StreamWriter::make_way(Now now) {
+  if (now.steady < made_way_at_ + timing::ask_every) return;
+  made_way_at_ = now.steady;
+  Poll notice = poll();
+  notice.makes_way = true;
+  broadcast(notice);
+}
+
 Open StreamWriter::opening() const {
   Open open = open_;
   open.claims = wanted_;

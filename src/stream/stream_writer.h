@@ -159,6 +159,9 @@ class StreamWriter {
   void set_rest(Duration rest) { rest_ = rest; }
   void set_holder(SealHolder holder) { holder_ = holder; }
 
+  // Call it in each turn in which no batch is cut so that the other of a pair takes over.
+  void make_way(Now now);
+
   // Until its next turn has ended, messages may have lain unread, so no ack is timed.
   void stop_listening() { listens_ = false; }
   bool listens() const { return listens_; }
@@ -244,6 +247,7 @@ class StreamWriter {
   bool polled_instead_ = false;         // Of asking to open.
   std::optional<Instant> logging_time_;
   Uptime ask_at_ = long_ago;
+  Uptime made_way_at_ = long_ago;
   std::vector<SensorId> wanted_;  // Sorted, and not yet held.
   Nodes witnesses_;               // Have shown `config_` since the last claim.
   std::uint64_t ack_wanted_ = 0;  // Of this batch. Those after it can wait.

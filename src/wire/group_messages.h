@@ -77,6 +77,7 @@ struct Poll {
   std::uint64_t sent = 0;  // Batches, before this. A replica that lacks one answers with a Lacking.
   std::uint64_t serial = 0;
   std::uint64_t acked = 0;  // S7
+  bool makes_way = false;   // Its writer is silent on purpose, for the other of its pair.
 };
 
 // Closes a stream whose batches are all acked.

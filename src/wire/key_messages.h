@@ -213,6 +213,7 @@ struct WriterNews {
   // Alone, in answer to a standby's: the same of the writer.
   std::optional<std::vector<AskWriter::SensorRun>> awaited;
   Instant awaited_at = beginning_of_time;
+  Duration stalled_for{};  // With that: how much of each second its machine has lately taken.
 };
 
 // A standby keeps only the records past the frontier.

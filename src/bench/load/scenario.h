@@ -35,7 +35,7 @@ struct ClusterShape {
   // each gains and costs, and name its journal entry. Turn one on to measure it.
   bool standby = false;  // Each gateway has a second process that hears the same sensors.
   bool tls = false;
-  bool majority_frontier = false;
+  bool majority_frontier = true;
   double gateway_skew = 0;
   Duration lateness = 2ms;
   std::optional<Duration> batch_period;

@@ -1,8 +1,8 @@
 #include "gateway/live/main_stream.h"
 
 #include <algorithm>
-#include <cmath>
 
+#include "base/fading.h"
 #include "gateway/outbox/outbox.h"
 #include "stream/opening.h"
 
@@ -16,7 +16,7 @@ constexpr Duration reopen_after = 20ms;
 // stall each other for ever. With these, the wait grows if a group is lost more often than every 2
 // s.
 constexpr int back_off_growth = 4;
-constexpr std::chrono::duration<double> back_off_halves_every = 1s;
+constexpr Duration back_off_halves_every = 1s;
 
 // For a stream of its slot. A request that was held up can open one long after its writer has gone
 // on to another nonce. One of a pair cannot tell, and takes it over as it would the other's.
@@ -232,8 +232,7 @@ Duration MainStream::lateness() const {
 
 Duration MainStream::back_off() const {
   if (lost_at_ == long_ago) return {};
-  const double halvings = (context_.now.steady - lost_at_) / back_off_halves_every;
-  return std::chrono::duration_cast<Duration>(back_off_ * std::exp2(-std::min(halvings, 64.0)));
+  return faded(back_off_, context_.now.steady - lost_at_, back_off_halves_every);
 }
 
 std::optional<Error> MainStream::trouble() const {

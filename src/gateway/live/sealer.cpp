@@ -219,11 +219,12 @@ Uptime Sealer::cut_if_due(bool prompt) {
   watch_backfill();
   if (group_.drafts.unacked_batches() == 0) pacer_.on_all_acked(group_.stream.writer()->listens());
   if (group_.stream.writer()->is_awaited()) pacer_.on_awaited();
-  if (context_.now.steady < pacer_.silent_until()) return pacer_.silent_until();
-  // The other of a pair should take over.
-  if (context_.policy.shares_slot && context_.holds.find(HoldReason::handover) &&
-      group_.drafts.open().empty())
-    return never;
+  const bool hands_over = context_.policy.shares_slot &&
+                          context_.holds.find(HoldReason::handover) && group_.drafts.open().empty();
+  if (hands_over || context_.now.steady < pacer_.silent_until()) {
+    group_.stream.writer()->make_way(context_.now);
+    return hands_over ? never : pacer_.silent_until();
+  }
   renew_holds();
   const Pacer::State state = pace(prompt);
   const Instant reachable = std::max(seal(), least_hold().at);

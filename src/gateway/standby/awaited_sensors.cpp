@@ -1,5 +1,7 @@
 #include "gateway/standby/awaited_sensors.h"
 
+#include "gateway/standby/pace_policy.h"
+
 namespace freezeframe::gateway {
 namespace {
 
@@ -44,8 +46,11 @@ bool AwaitedSensors::on_message(NodeId from, const KeyMessage& message) {
   const auto* ask = std::get_if<AskWriter>(&message);
   if (ask == nullptr || !ask->awaited) return false;
   group_.sensors.await_for_the_other(*ask->awaited, ask->awaited_at);
-  if (ask->awaited->size() != 1 || ask->awaited->front() != every_sensor) {
-    const WriterNews news{.asker = ask->asker, .awaited = own(), .awaited_at = context_.drained};
+  const Duration stalled = context_.stalls.per_second(context_.now.steady);
+  if (ask->awaited->size() != 1 || ask->awaited->front() != every_sensor ||
+      stalled >= PacePolicy::stalls_told_from) {
+    const WriterNews news{
+        .asker = ask->asker, .awaited = own(), .awaited_at = context_.drained, .stalled_for = stalled};
     context_.network.send(peer_of(from), {group_.id, KeyMessage{news}});
   }
   return true;

@@ -23,6 +23,8 @@ constexpr Duration review_every = 100ms;
 // make it this much older with no fault.
 constexpr Duration trails_for_rests = 30ms;
 
+constexpr Duration relieves_when_behind_max = 100ms;
+
 // Beyond a sensor's period. Only some arrivals are noted, and they may come in bursts.
 constexpr Duration silent_after = 200ms;
 
@@ -35,7 +37,15 @@ Uptime Standby::hearing_since() const {
 
 bool Standby::begin() {
   hearing_since_ = hearing_since();
-  return !std::exchange(stood_by_, true);
+  late_after_ = group_.stream.lateness();
+  if (std::exchange(stood_by_, true)) return false;
+  pace_.begin(context_.stalls.per_second(context_.now.steady), context_.now.steady);
+  return true;
+}
+
+void Standby::on_late_record(std::uint32_t index) {
+  pace_.on_late_record(group_.sensors[index].id, group_.sensors.clock(index).timing().rate,
+                       context_.now.steady);
 }
 
 // One that no source has taken on, or a silent one of 1 Hz or more. It cannot tell whether the
@@ -113,6 +123,18 @@ void Standby::review_misses() {
     relieve_until_ = now + overlooked_for;
 }
 
+// With a backlog on either side, a takeover would cost more than the stalls do.
+void Standby::review_pace() {
+  const Uptime now = context_.now.steady;
+  if (getenv("NO_PACE")) return; //DBG
+  if (pace_.is_due(context_.stalls.per_second(now), now) && !may_lack_records() && !draining_ &&
+      behind() < relieves_when_behind_max &&
+      std::ranges::includes(own_sensors(), writers_sensors())) {
+    RARE_PATH("gateway: a steadier standby asks for the group");
+    relieve_until_ = now + overlooked_for;
+  }
+}
+
 // To what has arrived since the last frontier.
 void Standby::listen() {
   const auto& parcels = group_.backlog.parcels();
@@ -134,6 +156,7 @@ void Standby::on_frontier() {
     draining_ = late_.oldest() < reviewed_at_ - old_backlog;
     may_be_deaf_ = lacks_a_sensor();
     review_misses();
+    review_pace();
   } else if (may_be_deaf_) {
     may_be_deaf_ = lacks_a_sensor();
   }
@@ -151,6 +174,7 @@ void Standby::on_frontier() {
 
 void Standby::end() {
   hearing_since_ = hearing_since();
+  late_after_ = Duration::max();
   if (!std::exchange(stood_by_, false)) return;
   RARE_PATH("gateway: a standby took over");
   took_over_at_ = context_.now.steady;
@@ -184,11 +208,23 @@ Instant Standby::hears_from() const {
   return context_.clock_at(hearing_since()) + group_.stream.lateness() + start_slack;
 }
 
+// Taking over before it hears everything would make late what only the other has.
+bool Standby::may_lack_records() const {
+  const Instant sealed = std::max({watch_.frontier(), context_.clock - 1h, watch_.slot_sealed()});
+  return may_be_deaf_ || sealed < hears_from() ||
+         (deaf_until_ && sealed < context_.clock_at(*deaf_until_));
+}
+
+// The frontier, beyond what is usual.
+Duration Standby::behind() const {
+  return context_.clock - group_.stream.lateness() - trails_for_rests -
+         std::max(watch_.frontier(), context_.clock - 1h);
+}
+
 // After an outage the writer has to reconnect and get through a backlog. Taking over then would
 // only make two backlogs.
 Duration Standby::patience() const {
   const Duration least = context_.setup.options.takeover_after;
-  const Duration lateness = group_.stream.lateness();
   const Instant frontier = std::max(watch_.frontier(), context_.clock - 1h);
   const bool overlooked =
       context_.now.steady < overlooked_at_ + overlooked_for && unwritten_ && !unwritten_->empty();
@@ -196,14 +232,9 @@ Duration Standby::patience() const {
       context_.now.steady >= took_over_at_ + rest_after_takeover) {
     return 0ns;
   }
-  const Duration behind = context_.clock - lateness - frontier - trails_for_rests;
-  Duration wanted = std::max(group_.stream.back_off(), behind / 4);
+  Duration wanted = std::max(group_.stream.back_off(), behind() / 4);
   if (draining_ && context_.now.steady < took_over_at_ + lately) wanted = context_.grace();
-  // Taking over before it hears everything would make late what only the other has.
-  const Instant sealed = std::max(frontier, watch_.slot_sealed());
-  if (may_be_deaf_ || sealed < hears_from() ||
-      (deaf_until_ && sealed < context_.clock_at(*deaf_until_)))
-    return std::max(least, context_.grace());
+  if (may_lack_records()) return std::max(least, context_.grace());
   return std::max(least, std::min(wanted, context_.grace() * 3 / 4));
 }
 

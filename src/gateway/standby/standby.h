@@ -3,10 +3,12 @@
 // What the standby hears waits in its backlog, where a takeover finds it. Once the frontier has
 // passed a parcel, none of it can be saved any more, and it goes down the late lane. That drops a
 // record only on evidence that the group has its key, and logs any other. So a standby takes over
-// only from silence, or from a writer that has taken on, or still hears, only some of its sensors.
+// only from silence, from a writer that has taken on, or still hears, only some of its sensors, or
+// from one that keeps stalling.
 #pragma once
 
 #include "gateway/late/late_lane.h"
+#include "gateway/standby/pace_policy.h"
 #include "gateway/standby/takeover_policy.h"
 
 namespace freezeframe::gateway {
@@ -22,6 +24,14 @@ class Standby {
   // The writer's sensors, or this gateway's, have changed.
   void on_sensors_changed() { unwritten_.reset(); }
   void on_frontier();
+
+  void on_writers_stalls(Duration stalls) { pace_.on_writers_stalls(stalls, context_.now.steady); }
+
+  // For each record that is kept. It is on the hot path.
+  void on_record(std::uint32_t index, Duration age) {
+    if (age > late_after_) [[unlikely]]
+      on_late_record(index);
+  }
 
   // The stream is this gateway's own, and its sensors are loaded.
   void end();
@@ -44,7 +54,11 @@ class Standby {
   std::vector<SensorId> writers_sensors() const;
   std::vector<SensorId> find_unwritten() const;
   bool has_unwritten_record(const Parcel& parcel);
+  void on_late_record(std::uint32_t index);
   void review_misses();
+  void review_pace();
+  bool may_lack_records() const;
+  Duration behind() const;
   void listen();
   void take_back_tracked();
   bool lacks_a_sensor() const;
@@ -59,6 +73,8 @@ class Standby {
   std::optional<std::vector<SensorId>> unwritten_;  // Sorted. Found when first needed.
   Uptime overlooked_at_ = long_ago;                 // When a record of one was last passed.
   TakeoverPolicy takeover_;
+  PacePolicy pace_;
+  Duration late_after_ = Duration::max();  // The lateness, while it stands by.
   Uptime listened_at_ = long_ago;
   Uptime relieve_until_ = long_ago;
   Uptime took_over_at_ = long_ago;
