@@ -451,7 +451,7 @@ void add_settings(CLI::App& app, Options& options) {
       ->type_name("D");
   app.add_option(
          "--frontier", options.frontier,
-         "Who must hold an instant before it is stable: all members, as at first, or any majority")
+         "Who must hold an instant before it is stable: any majority, as at first, or all members")
       ->check(CLI::IsMember({"members", "majority"}));
   app.add_option("--after-power-loss", options.after_power_loss,
                  "Whether two rebooted replicas wait for the third, as at first; `trust` is your "

@@ -319,10 +319,8 @@ struct DatasetHead {
   // For each of `groups`, as far as any has one: the `settings_version` at which a sensor whose
   // `home` it is last got new labels.
   std::vector<std::uint64_t> labels_versions;
-  // An instant is stable once any two replicas hold it. An ack still needs every member.
-  // No answer then waits for an eviction: on 30 machines the median run's p99 was 11 ms against 16,
-  // though one run on 300 was worse. Off, since by default "stable" means that every member holds
-  // it. Turn it on where stragglers set the lag. See journal/passing-a-straggler.md.
+  // An instant is stable once any two replicas hold it, so no answer waits for an eviction. An ack
+  // still needs every member. A new live dataset has it. See journal/the-quickest-two.md.
   bool majority_frontier = false;
   // The `settings_version` at which a sensor's `pictured_until` last changed.
   std::uint64_t omissions_version = 0;

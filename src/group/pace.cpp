@@ -133,7 +133,6 @@ void Pace::on_ack_times(const AckTimes& times) {
     if (std::ranges::find(times, node, &AckTime::node) == times.end()) continue;
     const Duration delay = runner.ack_time - majority;
     follow(runner.rare_delay, delay, 200, 16, timing::tolerance_min, patience());
-    static const bool calm = getenv("CALM"); if (calm && state_.current->settings.majority_frontier) continue; //DBG
     const bool late = delay > tolerance + state_.allowance();
     if (!std::exchange(runner.late, late) && late) penalise(runner, timing::penalty_for_lateness);
   }
@@ -258,7 +257,6 @@ Duration Pace::behind_for(const Runner& runner) const {
 
 Duration Pace::evict_after() const {
   if (is_majority_slow()) return majority_ack_time_;
-  static const bool calm = getenv("CALM"); if (calm && state_.current->settings.majority_frontier && !state_.spans_sites()) return timing::patience_max; //DBG
   return state_.current->settings.kind == DatasetKind::live ? patience()
                                                             : timing::evict_from_archive_after;
 }

@@ -34,7 +34,6 @@ Proposer::Proposer(const ReplicaState& state, PeerTable& peers, const Silence& s
                    std::uint64_t seed)
     : state_(state), peers_(peers), silence_(silence), random_(seed) {
   requests_.allow([&state, &silence](StreamId stream) {
-    if (getenv("NO_PAUSES")) return state.allowance(); //DBG
     return std::max(state.allowance(), silence.usual_pause_of(stream));  // V6
   });
 }
@@ -298,9 +297,8 @@ Circumstances Proposer::circumstances(Now now) const {
 
 Duration Proposer::timeout() const {
   const unsigned doublings = std::min(std::max(promises_since_commit_, 1U) - 1, 10U);
-  const Duration usual =
-      std::max({usual_timeout_, timing::term_timeout_min + 3 * state_.round_trip,
-                timing::patiences_per_term * (patience_ - state_.allowance())});
+  const Duration usual = std::max({usual_timeout_, timing::term_timeout_min + 3 * state_.round_trip,
+                                   timing::patiences_per_term * (patience_ - state_.allowance())});
   return std::min(usual * (1 << doublings), timing::term_timeout_max);
 }
 

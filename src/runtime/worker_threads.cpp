@@ -207,11 +207,10 @@ void WorkerThreads::run_timed(const std::function<void()>& work) {
   work();
   const Duration took = steady_now() - began;
   slow_in_a_row_ = took > timing::slow_log_job ? slow_in_a_row_ + 1 : 0;
-  static const bool off = getenv("NO_ROW"); if (off) slow_in_a_row_ = 0; //DBG
   // With a disk in memory, a job that is a little slow now and then has only been kept from its
   // core.
-  const bool counts = !disk_in_memory_ || took > 25 * timing::slow_log_job ||
-                      slow_in_a_row_ > slow_by_chance_max;
+  const bool counts =
+      !disk_in_memory_ || took > 25 * timing::slow_log_job || slow_in_a_row_ > slow_by_chance_max;
   usual_log_job_ += ((counts ? took : 0ns) - usual_log_job_) / jobs_averaged;
 }
 

@@ -62,7 +62,7 @@ class WorkerThreads final : public Workers {
   bool inline_ = true;
   bool lacks_a_thread_ = false;
   std::size_t log_jobs_on_thread_ = 0;
-  Duration usual_log_job_{};  // Written by the log lane, and read only while that is idle.
+  Duration usual_log_job_{};       // Written by the log lane, and read only while that is idle.
   std::size_t slow_in_a_row_ = 0;  // Likewise.
   std::atomic<std::uint64_t> log_jobs_ = 0;
   Uptime scans_rest_until_ = long_ago;  // Only their lane touches it.

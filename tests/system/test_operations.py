@@ -256,7 +256,9 @@ def test_nodes_and_a_group_are_added_under_load(make_cluster: MakeCluster) -> No
 def test_the_frontier_changes_to_a_majority_and_back_under_load(cluster: Cluster) -> None:
     with SteadyLoad(cluster) as load:
         stamp, before = take_picture(cluster)
-        for frontier in ("majority", "members"):
+        [new] = cluster.json("dataset", "list", "--json")["datasets"]
+        assert new["frontier"] == "majority"
+        for frontier in ("members", "majority", "members"):
             changed = cluster.json("dataset", "set", "live", "--frontier", frontier, "--json")
             assert changed["frontier"] == frontier
             cluster.pause(4)

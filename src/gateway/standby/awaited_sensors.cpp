@@ -49,8 +49,10 @@ bool AwaitedSensors::on_message(NodeId from, const KeyMessage& message) {
   const Duration stalled = context_.stalls.per_second(context_.now.steady);
   if (ask->awaited->size() != 1 || ask->awaited->front() != every_sensor ||
       stalled >= PacePolicy::stalls_told_from) {
-    const WriterNews news{
-        .asker = ask->asker, .awaited = own(), .awaited_at = context_.drained, .stalled_for = stalled};
+    const WriterNews news{.asker = ask->asker,
+                          .awaited = own(),
+                          .awaited_at = context_.drained,
+                          .stalled_for = stalled};
     context_.network.send(peer_of(from), {group_.id, KeyMessage{news}});
   }
   return true;

@@ -126,7 +126,6 @@ void Standby::review_misses() {
 // With a backlog on either side, a takeover would cost more than the stalls do.
 void Standby::review_pace() {
   const Uptime now = context_.now.steady;
-  if (getenv("NO_PACE")) return; //DBG
   if (pace_.is_due(context_.stalls.per_second(now), now) && !may_lack_records() && !draining_ &&
       behind() < relieves_when_behind_max &&
       std::ranges::includes(own_sensors(), writers_sensors())) {

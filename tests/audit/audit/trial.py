@@ -174,8 +174,9 @@ class Trial:
             self._rest()
             if upgrade_to:
                 self._upgrade(upgrade_to, clients)
-            for dataset in DATASETS if self._seed % 4 >= 2 and not upgrade_to else ():
-                site.run("dataset", "set", dataset, "--frontier", "majority").check_returncode()
+            frontier = "majority" if self._seed % 4 >= 2 else "members"
+            for dataset in () if upgrade_to else DATASETS:
+                site.run("dataset", "set", dataset, "--frontier", frontier).check_returncode()
             self._turn_on(features, clients[0], extras)
             untried, deadline = set(self._possible()), time.monotonic() + seconds
             while (untried or time.monotonic() < deadline) and not record.troubles:

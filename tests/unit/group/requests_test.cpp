@@ -65,6 +65,15 @@ TEST_F(Takeover, TheOneThatHasHeardLongerGoesFirstThoughItIsMorePatient) {
   EXPECT_EQ(writer_after(151ms), older);
 }
 
+TEST_F(Takeover, AnAllowanceDelaysOnlyAStandbyThatWaitsForSilence) {
+  requests_.allow([](StreamId) { return 40ms; });
+  ask(older, 0ms, 10ms, 0ms);
+  EXPECT_EQ(writer_after(39ms), writer);
+  EXPECT_EQ(writer_after(40ms), older);
+  ask(older, 10ms, 0ms, 0ms);
+  EXPECT_EQ(writer_after(0ms), older);
+}
+
 TEST_F(Takeover, AStandbyThatNoLongerAsksGivesWayToItsSuccessor) {
   ask(older, 0ms, 10ms, 0ms);
   ask(newer, 30ms, 30ms, 150ms);

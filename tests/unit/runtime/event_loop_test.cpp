@@ -165,23 +165,30 @@ TEST_F(EventLoopTest, AnInlineJobRunsOnTheLoopButNotInsideTheCall) {
   EXPECT_TRUE(eventually([&] { return quick.loop->call([&] { return ran_on == loop_thread; }); }));
 }
 
-TEST_F(EventLoopTest, ASlowDiskMovesTheLogLaneToAThreadAndAQuickOneBack) {
-  const auto runs_inline = [&](Duration job_time) {
-    std::promise<bool> answer;
-    std::thread::id ran_on;
-    const auto job = [&] {
-      std::this_thread::sleep_for(job_time);
-      ran_on = std::this_thread::get_id();
-    };
-    const auto done = [&] { answer.set_value(ran_on == std::this_thread::get_id()); };
-    loop.call([&] { loop.workers().run(Lane::log, job, done); });
-    const bool was_inline = answer.get_future().get();
-    loop.call([] {});  // Until `done` has returned, it is still using `answer`.
-    return was_inline;
+bool runs_inline(EventLoop& loop, Duration job_time) {
+  std::promise<bool> answer;
+  std::thread::id ran_on;
+  const auto job = [&] {
+    std::this_thread::sleep_for(job_time);
+    ran_on = std::this_thread::get_id();
   };
-  EXPECT_TRUE(runs_inline(50ms));
-  EXPECT_FALSE(runs_inline(0ms));
-  EXPECT_TRUE(eventually([&] { return runs_inline(0ms); }));
+  const auto done = [&] { answer.set_value(ran_on == std::this_thread::get_id()); };
+  loop.call([&] { loop.workers().run(Lane::log, job, done); });
+  const bool was_inline = answer.get_future().get();
+  loop.call([] {});  // Until `done` has returned, it is still using `answer`.
+  return was_inline;
+}
+
+TEST_F(EventLoopTest, ASlowDiskMovesTheLogLaneToAThreadAndAQuickOneBack) {
+  EXPECT_TRUE(runs_inline(loop, 50ms));
+  EXPECT_FALSE(runs_inline(loop, 0ms));
+  EXPECT_TRUE(eventually([&] { return runs_inline(loop, 0ms); }));
+}
+
+TEST_F(EventLoopTest, SoDoesADiskInMemoryThatIsAlwaysSlow) {
+  const Station slow(cluster.file, {.disk_in_memory = true});
+  for (int job = 0; job < 8; ++job) runs_inline(*slow.loop, 12ms);
+  EXPECT_FALSE(runs_inline(*slow.loop, 0ms));
 }
 
 TEST(Scheduling, AThreadThatNeverSleepsLosesItsPriorityUntilItDoes) {
