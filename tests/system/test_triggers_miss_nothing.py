@@ -1,5 +1,6 @@
 """What a trigger has not checked does not expire, and no one sensor or class stops it."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -151,14 +152,15 @@ def test_a_full_disk_waits_briefly_and_the_missed_span_shows(make_cramped: MakeC
     assert "missed" in cluster("audit").stdout
 
 
-@pytest.mark.parametrize("where", ["v > 5", "v - of('ref', v) > 5"])
+@pytest.mark.parametrize("where", ["v > 5", "v - of('ref', v) > 5", "v > 6 --with-late"])
 def test_it_goes_on_past_the_span_that_a_restore_has_lost(make_cluster: MakeCluster, tmp_path: Path,
                                                           where: str) -> None:
     source, url = make_cluster(groups=1), f"file://{tmp_path}/tier"
     (tmp_path / "tier").mkdir()
     source("dataset", "set", "live", "--tier", url, "--max-skew", "5s")
     write(source, record("a", 0), record("ref", 1))
-    add(source, where)
+    where, *more = re.split(" (?=--)", where)
+    add(source, where, "0s", "0s", *more)
     first = pulse(source)
     last = save(source, "a", 0)
     eventually(lambda: any(each["at"] >= last

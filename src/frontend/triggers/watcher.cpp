@@ -7,7 +7,6 @@
 #include "directory/triggers.h"
 #include "frontend/report_stream.h"
 #include "frontend/triggers/alarm.h"
-#include "frontend/triggers/backlogs.h"
 #include "frontend/triggers/timing.h"
 #include "frontend/triggers/unfollowed.h"
 #include "runtime/clock.h"
@@ -180,6 +179,7 @@ void Watcher::start_at(Instant position) {
                : position;
   }
   if (alarm_ && walk_) alarm_->skip_span(walk_->position(), *logged_, *dataset_);
+  resets_ = {};
   walk_ = walk_for(trigger_, *connection_->reader, position, timing::patience);
 }
 
@@ -220,7 +220,8 @@ Result<> Watcher::read_to(Instant to) {
 Result<> Watcher::check_backlogs(Instant from, Instant to) {
   from = std::max(from, backlogs_through_);
   if (!trigger_.with_late || from >= to) return {};
-  for (auto& burst : TRY(find_late_firings(*connection_->reader, trigger_, from, to))) {
+  LateResets resets = resets_;
+  for (auto& burst : TRY(find_late_firings(*connection_->reader, trigger_, from, to, resets))) {
     TRY(connection_->admin->change(NoteFirings{.dataset = connection_->dataset,
                                                .life = connection_->life,
                                                .burst = std::move(burst),
@@ -230,6 +231,7 @@ Result<> Watcher::check_backlogs(Instant from, Instant to) {
     late_told_ = to;
   }
   backlogs_through_ = to;
+  resets_ = std::move(resets);
   return {};
 }
 

@@ -6,6 +6,7 @@
 
 #include "admin/admin.h"
 #include "freezeframe/reader.h"
+#include "frontend/triggers/backlogs.h"
 #include "frontend/triggers/progress.h"
 #include "frontend/triggers/scouts.h"
 
@@ -101,6 +102,7 @@ class Watcher {
   Instant last_told_ = beginning_of_time;         // Firing.
   Instant backlogs_through_ = beginning_of_time;  // Of logging.
   Instant late_told_ = beginning_of_time;         // That, when it last told a firing.
+  LateResets resets_;                             // As of `backlogs_through_`.
   Uptime tell_at_ = long_ago;
   Uptime save_at_ = long_ago;
   Instant moved_to_ = beginning_of_time;  // By the last turn that went well, and moved on.
