@@ -10,6 +10,6 @@
 
 **Cost.** A writer keeps its sensors through a restart, so one that is meant for another writer must first be written by that one. A former sensor that proves to have another writer is dropped from the list.
 
-**A bug of the fix.** An independent test found that a restart took a sensor from a script that was between two records. A run now asks the groups first, for up to 100 ms, and leaves a sensor that has neither an open gap nor a claim of its slot. If they do not answer it still takes the sensor, which is a known issue.
+**A bug of the fix.** An independent test found that a restart took a sensor from a script that was between two records. A run now asks the groups first, for up to 100 ms, and leaves a sensor that has neither an open gap nor a claim of its slot. If they did not answer it still took the sensor, which was [fixed later](a-restarted-writer-retook-a-sensor.md).
 
 **Tests.** `test_spools_of_callers.py`.

@@ -59,20 +59,16 @@ std::vector<SensorId> FormerSensors::listed() const {
   return sensors;
 }
 
-std::vector<SensorId> FormerSensors::recall(const Dataset& dataset) {
+void FormerSensors::recall(const Dataset& dataset) {
   const std::lock_guard lock(mutex_);
-  std::vector<SensorId> sensors;
   for (const Entry& entry : std::exchange(found_, {})) {
     const Sensor* sensor = dataset.find(entry.sensor);
     const bool is_sound = entry.check == check_of(dataset, entry.sensor);
     const bool is_due = is_sound && (sensor == nullptr || !sensor->retired);
     const bool is_new = is_due && all_.insert(entry.sensor).second;
     must_rewrite_ = must_rewrite_ || !is_new;
-    if (!is_new || sensor == nullptr) continue;
-    unnamed_.insert(entry.sensor);
-    sensors.push_back(entry.sensor);
+    if (is_new && sensor != nullptr) undecided_.insert(entry.sensor);
   }
-  return sensors;
 }
 
 void FormerSensors::add(const Dataset& dataset, std::span<const SensorId> sensors) {
@@ -80,7 +76,8 @@ void FormerSensors::add(const Dataset& dataset, std::span<const SensorId> sensor
   const std::lock_guard lock(mutex_);
   Bytes added;
   for (const SensorId sensor : sensors) {
-    unnamed_.erase(sensor);
+    undecided_.erase(sensor);
+    taken_unasked_.erase(sensor);
     if (all_.insert(sensor).second) list_sensor(dataset, sensor, added);
   }
   if (added.empty()) return;
@@ -88,15 +85,25 @@ void FormerSensors::add(const Dataset& dataset, std::span<const SensorId> sensor
   if (!append_to(path_, added)) must_rewrite_ = true;  // That reports an error that lasts.
 }
 
-std::vector<SensorId> FormerSensors::unnamed() const {
+std::vector<SensorId> FormerSensors::undecided() const {
   const std::lock_guard lock(mutex_);
-  return {unnamed_.begin(), unnamed_.end()};
+  return {undecided_.begin(), undecided_.end()};
+}
+
+std::vector<SensorId> FormerSensors::taken_unasked() const {
+  const std::lock_guard lock(mutex_);
+  return {taken_unasked_.begin(), taken_unasked_.end()};
+}
+
+void FormerSensors::on_taken(std::span<const SensorId> sensors) {
+  const std::lock_guard lock(mutex_);
+  for (const SensorId sensor : sensors) taken_unasked_.insert(undecided_.extract(sensor));
 }
 
 void FormerSensors::forget(std::span<const SensorId> sensors) {
   const std::lock_guard lock(mutex_);
   for (const SensorId sensor : sensors) {
-    if (unnamed_.erase(sensor) == 0) continue;
+    if (undecided_.erase(sensor) + taken_unasked_.erase(sensor) == 0) continue;
     all_.erase(sensor);
     must_rewrite_ = true;
   }

@@ -16,16 +16,18 @@ class FormerSensors {
  public:
   FormerSensors(const GatewayOptions& options, std::string_view cluster);
 
-  // Call these first, in this order: with the catalogue of the first, the second gives those to
-  // take on.
+  // Call these first, in this order: the second needs the catalogue of the first.
   std::vector<SensorId> listed() const;
-  std::vector<SensorId> recall(const Dataset& dataset);
+  void recall(const Dataset& dataset);
 
   // A caller has taken these on.
   void add(const Dataset& dataset, std::span<const SensorId> sensors);
 
-  // Of those recalled, the ones that no caller has taken on.
-  std::vector<SensorId> unnamed() const;
+  // Of those recalled, the ones that no caller has taken on. Each is undecided until the writer
+  // takes it on unasked, or forgets it.
+  std::vector<SensorId> undecided() const;
+  std::vector<SensorId> taken_unasked() const;
+  void on_taken(std::span<const SensorId> sensors);
   void forget(std::span<const SensorId> sensors);
 
   // Call it every second. Until then, only a loss of power loses what was added.
@@ -41,7 +43,8 @@ class FormerSensors {
   mutable std::mutex mutex_;
   std::vector<Entry> found_;
   std::set<SensorId> all_;
-  std::set<SensorId> unnamed_;
+  std::set<SensorId> undecided_;
+  std::set<SensorId> taken_unasked_;
   bool is_synced_ = true;
   bool must_rewrite_ = false;
 };

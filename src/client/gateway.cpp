@@ -13,6 +13,7 @@
 #include "client/gateway_doubts.h"
 #include "client/gateway_thread.h"
 #include "client/kept_doubts.h"
+#include "client/last_writers.h"
 #include "client/timing.h"
 #include "directory/health.h"
 #include "directory/scope.h"
@@ -27,6 +28,9 @@ namespace {
 
 using gateway::Core;
 using gateway::Event;
+
+// A start waits no longer to learn who last wrote the former sensors.
+constexpr Duration first_look_wait = 100ms;
 
 // Well within the time after which a script is idle.
 constexpr Duration wake_every = 250ms;
@@ -117,50 +121,19 @@ std::optional<Instant> time_unless_right(Admin& admin, const std::function<Insta
   return shown.size() < 2 ? std::nullopt : std::optional(shown[(shown.size() - 1) / 2]);
 }
 
-// Takes out those that another writer has had since this slot's last run: their groups show no gap
-// that goes on, and no claim of the slot. That writer may be between two records. One whose groups
-// do not all answer stays.
-std::vector<SensorId> take_handed_over(Admin& admin, const std::string& dataset,
-                                       const std::string& slot, std::vector<SensorId>& sensors) {
-  if (sensors.empty()) return {};
+ClusterStatus ask_groups_of(Admin& admin, const std::vector<const Sensor*>& sensors,
+                            Duration wait) {
+  std::set<GroupId> groups;
+  for (const Sensor* sensor : sensors) {
+    groups.insert(sensor->group);
+    groups.insert(sensor->former_groups.begin(), sensor->former_groups.end());
+  }
   const CatalogPtr catalog = admin.cached();
-  const auto groups_of = [&](SensorId id) {
-    const Sensor& sensor = *catalog->find(dataset)->find(id);
-    std::vector<GroupId> groups = sensor.former_groups;
-    groups.push_back(sensor.group);
-    return groups;
-  };
   std::map<GroupId, Nodes> asked;
-  for (const SensorId id : sensors) {
-    for (const GroupId each : groups_of(id)) {
-      const Group* group = asked.contains(each) ? nullptr : catalog->find(each);
-      if (group != nullptr) asked[each] = replicas_of(*group);
-    }
+  for (const GroupId each : groups) {
+    if (const Group* group = catalog->find(each)) asked[each] = replicas_of(*group);
   }
-  ClusterStatus status = admin.ask_replicas(asked, AskStatus{}, 100ms);
-  std::map<GroupId, std::set<SensorId>> awaited;
-  for (const auto& [group, replicas] : status) {
-    const ReplicaStatus* best = best_informed(replicas);
-    if (best == nullptr) continue;
-    std::set<SensorId>& own = awaited[group];
-    for (const Absence& absence : best->config->absences) {
-      if (absence.to == end_of_time && !absence.until_record)
-        own.insert(absence.sensors.begin(), absence.sensors.end());
-    }
-    for (const Stream& stream : best->config->streams) {
-      if (!stream.closed && stream.owner.starts_with(slot + " (process "))
-        own.insert(stream.claims.begin(), stream.claims.end());
-    }
-  }
-  const auto stays = [&](SensorId id) {
-    return std::ranges::any_of(groups_of(id), [&](GroupId group) {
-      return !awaited.contains(group) || awaited.at(group).contains(id);
-    });
-  };
-  const auto rest = std::ranges::stable_partition(sensors, stays);
-  std::vector<SensorId> handed_over(rest.begin(), rest.end());
-  sensors.erase(rest.begin(), rest.end());
-  return handed_over;
+  return admin.ask_replicas(asked, AskStatus{}, wait);
 }
 
 }  // namespace
@@ -202,12 +175,8 @@ class Gateway::Impl {
     if (const auto time = time_unless_right(*admin_, [this] { return thread_.wall_clock(); })) {
       thread_.call([&](Core& core, Now now) { core.start_keys_at({*time, now.steady}); });
     }
-    std::vector<SensorId> former = former_->recall(dataset_in(catalog()));
-    former_->forget(take_handed_over(*admin_, dataset_, spool_.slot, former));
-    if (!former.empty()) {
-      TRY(hire_carriers(former));
-      TRY(thread_.call([&](Core& core, Now now) { return core.adopt(former, now); }));
-    }
+    former_->recall(dataset_in(catalog()));
+    TRY(take_former_sensors_on(first_look_wait));
     liaison_ = TRY(start_thread([this] { keep_in_touch(); }));
     return {};
   }
@@ -420,6 +389,7 @@ class Gateway::Impl {
       } else if (fetched) {
         pass_on_catalog();
       }
+      std::ignore = take_former_sensors_on(timing::refresh_wait);  // The next turn tries again.
       tell_of_doubts();
       send_report(false);
     }
@@ -453,12 +423,34 @@ class Gateway::Impl {
     take_doubts([this] { return doubts_.tell(); });
   }
 
+  // Only those that this slot was the last to write. Any whose group does not say wait until it
+  // does.
+  Result<> take_former_sensors_on(Duration wait) {
+    using Who = gateway::LastWriters::Who;
+    const CatalogPtr held = catalog();
+    std::vector<const Sensor*> sensors;
+    for (const SensorId id : former_->undecided()) {
+      if (const Sensor* sensor = dataset_in(held).find(id)) sensors.push_back(sensor);
+    }
+    if (sensors.empty()) return {};
+    const gateway::LastWriters last(ask_groups_of(*admin_, sensors, wait), spool_.slot);
+    std::map<Who, std::vector<SensorId>> by_writer;
+    for (const Sensor* sensor : sensors)
+      by_writer[sensor->retired ? Who::another : last.of(*sensor)].push_back(sensor->id);
+    former_->forget(by_writer[Who::another]);
+    const std::vector<SensorId>& own = by_writer[Who::this_slot];
+    TRY(hire_carriers(own));
+    TRY(thread_.call([&](Core& core, Now now) { return core.adopt(own, now); }));
+    former_->on_taken(own);
+    return {};
+  }
+
   // Another writer has them now, and must not lose them to this one at its next restart.
   void give_up_former_sensors() {
-    const std::vector<SensorId> unnamed = former_->unnamed();
-    if (unnamed.empty()) return;
+    const std::vector<SensorId> taken = former_->taken_unasked();
+    if (taken.empty()) return;
     former_->forget(
-        thread_.call([&](Core& core, Now /*now*/) { return core.release_denied(unnamed); }));
+        thread_.call([&](Core& core, Now /*now*/) { return core.release_denied(taken); }));
   }
 
   // Another writer that shares the folder may be just starting, so each is named at its second

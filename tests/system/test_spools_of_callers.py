@@ -15,7 +15,6 @@ from typing import Any
 import pytest
 from disks import fill, make_room, small_disks
 from harness import PATIENCE_S, Cluster, eventually, pause_process
-from known_bugs import known_bug
 from namespaces import dropping
 from nodes import dead, paused, status
 from python_package import FOLDER
@@ -178,32 +177,38 @@ def test_a_former_sensor_is_left_to_its_new_writer(trio: Cluster, slot: list[Any
 
 def test_a_former_sensor_is_left_to_a_writer_that_is_between_two_records(trio: Cluster,
                                                                          slot: list[Any]) -> None:
-    def is_left() -> bool:
-        """A group that is slow to answer at the start is taken to be down."""
-        write(trio, record("leaves"), args=slot)
-        assert verdict(trio, record("leaves")) == "saved"
-        former = Script(trio, *slot)
-        accept(former, 0, sensor="stays")
-        is_free = verdict(trio, record("leaves")) == "saved"
-        former.close()
-        return is_free
-
-    eventually(is_left)
+    write(trio, record("leaves"), args=slot)
+    eventually(lambda: verdict(trio, record("leaves")) == "saved")
+    accept(Script(trio, *slot), 0, sensor="stays")
+    assert verdict(trio, record("leaves")) == "saved"
 
 
-@known_bug("a writer that starts in an outage takes back a sensor that it has handed over",
-           fails_at="is_free")
-def test_a_former_sensor_is_left_though_its_group_is_down_at_the_start(cluster: Cluster,
-                                                                       slot: list[Any]) -> None:
-    add_to_group_1(cluster, "leaves")
-    write(cluster, record("leaves"), args=slot)
+def test_a_former_sensor_is_left_to_a_gateway_that_is_restarting(trio: Cluster,
+                                                                 slot: list[Any]) -> None:
+    write(trio, record("leaves"), args=slot)
+    other = Script(trio, "--slot", "other")
+    eventually(lambda: other.write(record("leaves"))["status"] == "saved")
+    other.process.kill()
+    eventually(lambda: rows(trio, "gaps", now(), now()))
+    [listed] = slot[-1].glob("*.sensors")
+    Script(trio, *slot)
+    eventually(lambda: listed.stat().st_size == 0)
+    assert verdict(trio, record("leaves")) == "saved"
+
+
+def test_former_sensors_are_sorted_out_though_their_group_is_down_at_the_start(
+        cluster: Cluster, slot: list[Any]) -> None:
+    def has_no_gap() -> bool:
+        return not rows(cluster, "gaps", now(), now())
+
+    add_to_group_1(cluster, "leaves", "stays")
+    write(cluster, record("leaves"), record("stays"), args=slot)
     eventually(lambda: verdict(cluster, record("leaves")) == "saved")
+    assert not has_no_gap()
     with paused(cluster, *GROUP_1):
-        former = Script(cluster, *slot)
-        accept(former, 0, sensor="other-0")
-    values_since(cluster, "@1")
-    is_free = verdict(cluster, record("leaves")) == "saved"
-    assert is_free
+        accept(Script(cluster, *slot), 0, sensor="other-0")
+    eventually(has_no_gap)
+    assert verdict(cluster, record("leaves")) == "saved"
 
 
 @pytest.mark.parametrize("case", ["stayed up", "newer has a seq", "older has a seq"])
