@@ -96,6 +96,16 @@ void Carriers::add(std::unique_ptr<EventLoop> loop) {
   carriers_.push_back(std::make_unique<Carrier>(std::move(loop), home_));
 }
 
+void Carriers::dial_ahead(const std::map<GroupId, Nodes>& rosters) {
+  std::vector<std::set<NodeId>> nodes(std::max<std::size_t>(carriers_.size(), 1));
+  for (const auto& [group, roster] : rosters)
+    nodes[raw(group) % nodes.size()].insert(roster.begin(), roster.end());
+  for (std::size_t nth = 0; nth < nodes.size(); ++nth) {
+    EventLoop& loop = carriers_.empty() ? home_ : carriers_[nth]->loop();
+    loop.post([&loop, own = std::move(nodes[nth])] { loop.dial_ahead(own); });
+  }
+}
+
 void Carriers::send(Peer to, const Message& message) {
   Message marked{message.group, message.body, life};
   if (carriers_.empty()) return network->send(to, marked);

@@ -4,7 +4,10 @@
 // order. So the core keeps its one thread, and its groups' messages are shared out over these.
 #pragma once
 
+#include <map>
+
 #include "runtime/event_loop.h"
+#include "wire/epoch.h"
 
 namespace freezeframe::gateway {
 
@@ -20,6 +23,9 @@ class Carriers final : public Interposer {
   // Some groups then change connections, which may reorder their messages as any network may.
   void add(std::unique_ptr<EventLoop> loop);
   bool empty() const { return carriers_.empty(); }
+
+  // Each group's nodes, from the loop that would send to it.
+  void dial_ahead(const std::map<GroupId, Nodes>& rosters);
 
   void send(Peer to, const Message& message) override;
   void on_message(Peer from, Message&& message, Now now) override {

@@ -173,6 +173,7 @@ Uptime CoreThread::on_turn(Now /*at_start*/) {
   const Now now = loop_->now();
   // P10. No seal waits for a sensor that only the spool names, but its next record may be coming.
   if (!leftovers_.empty()) std::ignore = core_.adopt(std::exchange(leftovers_, {}), now);
+  if (now.steady >= dial_ahead_at_) dial_ahead();
   inbox_.begin_turn(now.steady);
   Uptime next = core_.on_turn(now);
   if (!inbox_.let_gather(core_.lets_gather(inbox_))) next = now.steady;
@@ -256,7 +257,18 @@ Result<> CoreThread::wait_for(const Goal& goal, Uptime deadline_max) {
 }
 
 void CoreThread::add_carrier(std::unique_ptr<EventLoop> loop) {
-  loop_->call([&] { carriers_.add(std::move(loop)); });
+  loop_->call([&] {
+    carriers_.add(std::move(loop));
+    dial_ahead();
+  });
+}
+
+// An effect holds every picture until its cause's replicas have answered. A first contact with them
+// takes two more round trips, or three with TLS, and in a large cluster most would be first
+// contacts. See journal/dialling-ahead.md.
+void CoreThread::dial_ahead() {
+  dial_ahead_at_ = loop_->now().steady + timing::dial_ahead_every;
+  if (hooks_ == nullptr || !hooks_->offers_no_effects) carriers_.dial_ahead(core_.rosters());
 }
 
 Result<> CoreThread::append(std::span<const Offer> offers) {

@@ -68,6 +68,7 @@ class CoreThread final : private Machine {
   bool let_go_if_stopped();
   void let_go();
   void follow_disk();
+  void dial_ahead();
   void tell_of_losses();
   bool is_unaccounted(const GatewayStatus::Span& lost) const;
   std::optional<std::string> alarm_of(const GatewayStatus::Span& lost);
@@ -95,6 +96,7 @@ class CoreThread final : private Machine {
   Core core_;
   std::vector<Source*> sources_;
   std::set<int> watched_;
+  Uptime dial_ahead_at_ = long_ago;
   bool started_ = false;
   std::atomic<bool> stopped_ = false;
   bool has_let_go_ = false;  // Of its spool. The core then takes no more turns.

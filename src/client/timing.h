@@ -46,6 +46,9 @@ constexpr Duration flood_gathers_for = 250us;
 
 // --- gateway_thread.cpp
 
+// Nodes that were down, or have joined the dataset since, are dialled within this.
+constexpr Duration dial_ahead_every = 10s;
+
 // A wall clock this far from the gateway's own deserves an alarm.
 constexpr Duration wall_error_max = 1ms;
 

@@ -82,6 +82,7 @@ Result<std::unique_ptr<DeviceGateway>> DeviceGateway::open(const std::string& cl
   self->feed_ = TRY(Feed::open({}, {timing::measuring_time, queued_bytes_max, own.standby}));
   self->feed_->listen_to(own.devices, own.taps);
   self->hooks_.listens_since = steady_now();
+  self->hooks_.offers_no_effects = true;
   if (self->former_->left_no_spool()) {
     log_event(Level::info, "spool_begun",
               {{"spool", own.spool.string()},

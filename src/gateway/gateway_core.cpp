@@ -514,6 +514,13 @@ void Core::note_clock_moved(Duration by) {
   for (auto& [group, writer] : writers_) writer.sensors().shift_clocks(by);
 }
 
+std::map<GroupId, Nodes> Core::rosters() const {
+  std::map<GroupId, Nodes> rosters;
+  if (context_.policy.is_short_lived || context_.dataset->archive) return rosters;
+  for (const GroupId group : context_.dataset->groups) rosters[group] = context_.roster_of(group);
+  return rosters;
+}
+
 void Core::hear_node(GroupId group, NodeId node, Instant clock, Instant sealed, Uptime not_before) {
   if (not_before > long_ago) {
     const Duration took = context_.now.steady - not_before;

@@ -146,6 +146,9 @@ class Core final : public Machine, private Intake {
   const std::optional<Error>& fatal() const { return fatal_; }
   Instant clock() const { return context_.clock; }
   Life life() const { return context_.dataset->life; }
+
+  // Those that it may have to ask about a cause at any moment. A script lists none.
+  std::map<GroupId, Nodes> rosters() const;
   Duration wall_clock_error() const { return clock_.wall_error(); }
 
  private:

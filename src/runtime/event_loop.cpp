@@ -241,6 +241,8 @@ void EventLoop::at(Uptime when, std::function<void()> due) {
 
 void EventLoop::sleep_until_heard(NodeId node) { state_->sleeps_until_heard = node; }
 
+void EventLoop::dial_ahead(const std::set<NodeId>& nodes) { state_->transport.dial_ahead(nodes); }
+
 void EventLoop::monitor(Monitoring monitoring) { state_->monitoring = std::move(monitoring); }
 
 Result<> EventLoop::listen(const Address& address) { return state_->transport.listen(address); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <set>
 
 #include "base/host.h"
 #include "runtime/cluster/cluster_file.h"
@@ -57,6 +58,10 @@ class EventLoop {
   // In the wait after this turn, input from anyone else need not wake the loop. It is read once
   // this node sends something, or there is a turn for any other reason.
   void sleep_until_heard(NodeId node);
+
+  // For a client: connects to those of these nodes that it has no connection to, one after another,
+  // so that its first message to each need not wait for that. A failure is silent.
+  void dial_ahead(const std::set<NodeId>& nodes);
 
   // Any process serves /metrics and /healthz at the address where it listens. A node also takes
   // messages there. Beyond loopback it is `unsafe`, unless the cluster has TLS or says `insecure`.

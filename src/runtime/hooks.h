@@ -44,6 +44,7 @@ struct Hooks {
   Uptime listens_since = never;  // Gateways only. The source has listened since then.
   bool has_successor = false;  // As it finishes: its sources go on to another gateway of its slot.
   bool directory_is_silent = false;  // Gateways only. The source has just waited for it.
+  bool offers_no_effects = false;    // Likewise. None of its records has a cause.
   // Called in each turn with `Spool::safe_through`, and whether the clock is confirmed.
   std::function<void(Uptime, bool)> on_spool_safe;
   // Gateways only. Called as it comes to write a group, or to stand by for the other of its pair.

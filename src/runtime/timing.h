@@ -108,6 +108,11 @@ constexpr Duration look_for_locks_every = 40ms;
 // A little more than the time between a crowd's batches, whose turns then read all its requests.
 constexpr Duration input_gathers_for = 3500us;
 
+// --- transport.cpp
+
+// So that a fleet of gateways that start together does not flood the nodes with handshakes.
+constexpr Duration between_dials_ahead = 10ms;
+
 // --- worker_threads.cpp
 
 // A loop that is held up for much more than a batch period answers its peers and readers late.

@@ -14,6 +14,7 @@ Link::Link(Endpoint& endpoint, NodeId node)
 
 bool Link::queue(const Message& message) {
   if (std::holds_alternative<GroupMessage>(message.body)) dialler_.hurry();
+  was_used_ = true;
   Outbox& outbox = greeted_ ? connection_->outbox() : waiting_;
   ++(outbox.add(message) ? endpoint_.counts.messages_sent : endpoint_.counts.messages_dropped);
   return !std::exchange(flush_due_, true);
@@ -27,6 +28,11 @@ void Link::flush() {
   }
   check_peer_is_there();
   if (const Result<> sent = connection_->flush(); !sent) drop(sent.error());
+}
+
+bool Link::dial_ahead() {
+  if (!connection_) dialler_.start();
+  return !connection_;
 }
 
 void Link::drop_if_revoked() {
@@ -152,7 +158,7 @@ Error Link::note_refusal(const Error& cause) {
 }
 
 void Link::drop(const Error& cause) {
-  if (!std::exchange(reported_down_, true)) {
+  if (was_used_ && !std::exchange(reported_down_, true)) {
     log_event(Level::warning, "node_unreachable",
               {{"peer", std::to_string(raw(node_))}, {"cause", cause.message}});
   }

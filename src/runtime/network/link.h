@@ -15,6 +15,9 @@ class Link {
   void flush();
   void drop_if_revoked();
 
+  // Dials with nothing to send. False if there is a connection already.
+  bool dial_ahead();
+
   // Null until the node has greeted.
   const Descriptor* socket() const { return greeted_ ? &connection_->socket() : nullptr; }
   const InflowMeter* meter() const { return greeted_ ? &connection_->meter() : nullptr; }
@@ -42,6 +45,7 @@ class Link {
   Identity identity_;  // Under TLS, once it has greeted.
   Outbox waiting_;     // Until the node has said who it is.
   bool flush_due_ = false;
+  bool was_used_ = false;
   bool reported_down_ = false;
   std::optional<int> process_;
   Uptime connected_;

@@ -1,8 +1,21 @@
 #include "runtime/network/transport.h"
 
+#include <random>
+
 #include "runtime/monitoring/log.h"
+#include "runtime/network/socket.h"
+#include "runtime/timing.h"
 
 namespace freezeframe::runtime {
+namespace {
+
+// Nodes that do not answer must not slow the dials that something waits for.
+constexpr int dialling_max = 3;
+
+// The process keeps most of its descriptors for its files and its other loops.
+std::size_t unused_links_max() { return std::min<std::size_t>(descriptors_allowed() / 16, 1024); }
+
+}  // namespace
 
 Transport::Links* Transport::links_to(NodeId node) {
   if (const auto found = links_.find(node); found != links_.end()) return &found->second;
@@ -22,8 +35,41 @@ void Transport::send(Peer to, const Message& message) {
   std::unique_ptr<Link>& link = endpoint_.self && !is_collector(*endpoint_.self) && is_bulk(message)
                                     ? links->bulk
                                     : links->prompt;
-  if (!link) link = std::make_unique<Link>(endpoint_, node_of(to));
+  if (!link) link = take_link_to(node_of(to));
   if (link->queue(message)) to_flush_.push_back(link.get());
+}
+
+std::unique_ptr<Link> Transport::take_link_to(NodeId node) {
+  auto unused = unused_links_.extract(node);
+  return unused ? std::move(unused.mapped()) : std::make_unique<Link>(endpoint_, node);
+}
+
+// In an order of its own, so that no node gets every client's handshake at once.
+void Transport::dial_ahead(const std::set<NodeId>& nodes) {
+  if (!to_dial_ahead_.empty()) return;
+  to_dial_ahead_.assign(nodes.begin(), nodes.end());
+  std::ranges::shuffle(to_dial_ahead_, std::minstd_rand(std::random_device()()));
+  dial_next_ahead();
+}
+
+Link* Transport::link_to_dial_ahead(NodeId node) {
+  if (const auto used = links_.find(node); used != links_.end()) return used->second.prompt.get();
+  if (const auto unused = unused_links_.find(node); unused != unused_links_.end())
+    return unused->second.get();
+  if (endpoint_.cluster().find(node) == nullptr || unused_links_.size() >= unused_links_max())
+    return nullptr;
+  return (unused_links_[node] = std::make_unique<Link>(endpoint_, node)).get();
+}
+
+void Transport::dial_next_ahead() {
+  for (bool has_dialled = false;
+       !has_dialled && !to_dial_ahead_.empty() && endpoint_.dialling < dialling_max;
+       to_dial_ahead_.pop_back()) {
+    Link* link = link_to_dial_ahead(to_dial_ahead_.back());
+    has_dialled = link != nullptr && link->dial_ahead();
+  }
+  if (!to_dial_ahead_.empty())
+    endpoint_.poller.at(endpoint_.now + timing::between_dials_ahead, [this] { dial_next_ahead(); });
 }
 
 // A node answers a client on the client's connection, and another node on one of its own.
@@ -50,6 +96,7 @@ void Transport::close_revoked() {
     if (links.prompt) links.prompt->drop_if_revoked();
     if (links.bulk) links.bulk->drop_if_revoked();
   }
+  for (auto& [node, link] : unused_links_) link->drop_if_revoked();
 }
 
 void Transport::flush() {

@@ -2,6 +2,8 @@
 // dials each peer twice, so that rows never queue behind bulk data, and only sends on those.
 #pragma once
 
+#include <set>
+
 #include "runtime/network/link.h"
 #include "runtime/network/listener.h"
 
@@ -18,6 +20,9 @@ class Transport final : public Network {
   // Only queues. `flush` makes the system calls, one for each peer.
   void send(Peer to, const Message& message) override;
   void flush();
+
+  // As in EventLoop.
+  void dial_ahead(const std::set<NodeId>& nodes);
 
   Inflow inflow(Peer from) const override;
 
@@ -37,11 +42,17 @@ class Transport final : public Network {
   };
 
   Links* links_to(NodeId node);
+  std::unique_ptr<Link> take_link_to(NodeId node);
+  Link* link_to_dial_ahead(NodeId node);
+  void dial_next_ahead();
   void close_revoked();
 
   Endpoint& endpoint_;
   Listener listener_;
   std::unordered_map<NodeId, Links> links_;
+  // Those that have carried nothing are kept apart, since each turn may look at all the others.
+  std::unordered_map<NodeId, std::unique_ptr<Link>> unused_links_;
+  std::vector<NodeId> to_dial_ahead_;
   std::vector<Link*> to_flush_;
   std::vector<Message> to_self_;
 };

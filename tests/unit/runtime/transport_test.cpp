@@ -48,6 +48,23 @@ TEST_P(TransportTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   }
 }
 
+TEST_P(TransportTest, AMessageGoesByAConnectionThatWasDialledAhead) {
+  const auto node = cluster.node(1);
+  Duration pause = 25ms;
+  // Only a greeting tells it the node's process. Node 0 is down.
+  EXPECT_TRUE(eventually([&] {
+    const auto client = cluster.client();
+    EventLoop& loop = *client->loop;
+    loop.call([&] { loop.dial_ahead({NodeId{0}, NodeId{1}}); });
+    std::this_thread::sleep_for(pause *= 2);
+    const bool was_greeted = loop.call([&] {
+      loop.network().send(node_1, ping(1));
+      return loop.process_of(NodeId{1}).has_value();
+    });
+    return was_greeted && eventually([&] { return client->has(1); });
+  }));
+}
+
 TEST_P(TransportTest, AClientCannotChooseItsNameAsAWriter) {
   const auto node = cluster.node(0);
   const auto client = cluster.client();
