@@ -450,7 +450,7 @@ void GroupWriter::on_message(NodeId from, GroupId group, const KeyMessage& messa
   late_.on_message(group, message);
   if (const auto* frontier = std::get_if<Frontier>(&message); frontier && group == group_.id) {
     watch_.on_frontier(*frontier);
-    if (group_.stream.standing_by() && context_.clock_confirmed) standby_.on_frontier();
+    if (group_.stream.standing_by() && context_.clock_confirmed) standby_.on_frontier(*frontier);
   }
 }
 

@@ -224,6 +224,7 @@ void Replica::on_append(Peer from, Append& append, Now now) {
   const Silence::Sign sign = deaf ? Silence::Sign::deaf : Silence::Sign::alive;
   silence_.on_batch(stream, unfit ? Silence::Sign::unfit : sign);
   silence_.on_rest(stream, append.rest);
+  silence_.on_delay(stream, now.wall - std::clamp(append.sent_at, now.wall - 1h, now.wall));
   if (!taken && taken.error().code == ErrorCode::unavailable) state_.listing.doubt(state_.running);
   if (!taken) state_.send(from, Refused{stream, taken.error()});
 }

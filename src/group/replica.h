@@ -96,6 +96,7 @@ class Replica final : public Standing {
   Instant sides_sealed() const override { return delivery_.sides_sealed(); }
   void await_revision(Instant revision) override;
   std::uint64_t delivered(StreamId stream) const override { return delivery_.delivered(stream); }
+  Duration delay_of(StreamId stream) const override { return silence_.delay_of(stream); }
   Instant delivered_seal(StreamId stream) const override {
     return state_.store.delivered_seal(stream);
   }

@@ -57,6 +57,7 @@ void Silence::count(bool reachable, Duration out_of_touch_for, Duration alone_fo
       entry = {.batches = batches,
                .shown = shown,
                .rest = entry.rest,
+               .delay = entry.delay,
                .is_leaving = entry.is_leaving,
                .deaf_for = fetched ? std::nullopt : entry.deaf_for,
                .question_age = entry.question_age};
@@ -148,6 +149,16 @@ bool Silence::on_bytes(StreamId stream, Duration ago) {
 void Silence::on_rest(StreamId stream, Duration rest) {
   if (const auto found = streams_.find(stream); found != streams_.end())
     found->second.rest = std::clamp<Duration>(rest, 0ns, timing::rest_max);
+}
+
+void Silence::on_delay(StreamId stream, Duration delay) {
+  if (const auto found = streams_.find(stream); found != streams_.end())
+    found->second.delay = delay;
+}
+
+Duration Silence::delay_of(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  return found != streams_.end() ? found->second.delay : 0ns;
 }
 
 // The batch is due once the lateness has run out, and is then as overdue as after a usual period.

@@ -21,6 +21,7 @@ struct StreamSilence {
   std::uint64_t shown = 0;  // In a peer's row.
   Spell spell;
   Duration rest{};        // So much of the spell was announced, and is no silence.
+  Duration delay{};       // Of the last batch, on its way.
   Duration for_claims{};  // Nor is this much, for a writer of very many sensors.
   Duration undelivered_for{};
   bool stuck_by_own_fault = false;
@@ -74,6 +75,9 @@ class Silence {
   // As in `Append::rest`. A rest ends early for a reader who waits for the stream to seal `at`.
   void on_rest(StreamId stream, Duration rest);
   void on_awaited(Instant at, Instant clock);
+
+  void on_delay(StreamId stream, Duration delay);
+  Duration delay_of(StreamId stream) const;
 
   // An effect has waited this long for the writer's word on its cause.
   void on_question(StreamId stream, Duration age);

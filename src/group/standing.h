@@ -31,6 +31,7 @@ class Standing {
   // How many of the stream's batches are both delivered and held.
   virtual std::uint64_t delivered(StreamId stream) const = 0;
   virtual Instant delivered_seal(StreamId stream) const = 0;
+  virtual Duration delay_of(StreamId stream) const = 0;  // As `Frontier::slot_delay`.
 
   // The gateway that was last heard writing the stream, while it is connected.
   virtual std::optional<Peer> writer_of(StreamId stream) const = 0;

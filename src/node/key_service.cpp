@@ -85,8 +85,10 @@ void KeyService::tell_frontier(Peer to, const AskFrontier& ask, Frontier::Readin
                   context_.replica.current()->term};
   if (ask.asked_at) answer.reading = reading;
   const Stream* latest = context_.replica.current()->latest_in(ask.slot);
-  if (latest != nullptr && !latest->closed)
+  if (latest != nullptr && !latest->closed) {
     answer.slot_sealed = context_.replica.delivered_seal(latest->id);
+    answer.slot_delay = context_.replica.delay_of(latest->id);
+  }
   context_.network.send(to, {context_.group, KeyMessage{std::move(answer)}});
 }
 

@@ -240,6 +240,7 @@ struct Frontier {
 
   // The delivered seal of that slot's open stream. Another writer may hold the frontier far behind.
   Instant slot_sealed = beginning_of_time;
+  Duration slot_delay{};  // How long its last batch took to come, by two wall clocks.
 };
 
 // A gateway that hears nothing from a group asks a replica of another for that one's frontier. This

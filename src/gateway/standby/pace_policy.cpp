@@ -8,6 +8,15 @@ constexpr int times_steadier = 4;
 // The writer's word comes every 100 ms, by each replica in turn.
 constexpr Duration word_lasts = 350ms;
 
+// A link is too narrow if batches queue on it for a while, and the seal falls further behind. One
+// that is only long, or is draining after an outage, keeps its writer.
+constexpr Duration queued_from = 25ms;
+constexpr Duration queue_watched_for = 200ms;
+constexpr Duration fallen_behind_by = 50ms;
+
+// Its own link may be no wider, or it may be the nodes that are slow to read.
+constexpr Duration link_tried_every = 30s;
+
 // It listens for this long first. A sensor is then on time unless one record in so many is late,
 // as a repeat may be.
 constexpr Duration listen_for = 1s;
@@ -16,7 +25,9 @@ constexpr Duration barred_for_max = 10min;
 
 }  // namespace
 
-void PacePolicy::begin(Duration own_stalls, Uptime now) {
+void PacePolicy::begin(Duration own_stalls, bool has_written, Uptime now) {
+  if (has_written) wrote_until_ = now;
+  queue_.reset();
   former_stalls_.raise_to(own_stalls, now.time_since_epoch());
   told_at_ = long_ago;
   late_until_.clear();
@@ -28,6 +39,12 @@ void PacePolicy::on_writers_stalls(Duration stalls, Uptime now) {
   told_at_ = now;
 }
 
+void PacePolicy::on_writers_delay(Duration delay, Duration seal_age, Uptime now) {
+  if (delay < queued_from) return queue_.reset();
+  if (!queue_ || now >= queue_->seen_at + word_lasts) queue_ = {now, now, seal_age};
+  queue_ = {queue_->since, now, std::min(queue_->least_age, seal_age), seal_age};
+}
+
 void PacePolicy::on_late_record(SensorId sensor, double rate, Uptime now) {
   const std::chrono::duration<double> share(rate > 0 ? records_per_late_one / rate : HUGE_VAL);
   const auto step = std::chrono::duration_cast<Duration>(
@@ -37,7 +54,14 @@ void PacePolicy::on_late_record(SensorId sensor, double rate, Uptime now) {
   barred_until_ = std::max(barred_until_, until - listen_for);
 }
 
-bool PacePolicy::is_due(Duration own_stalls, Uptime now) const {
+bool PacePolicy::is_due_for_its_link(Uptime now) const {
+  return queue_ && now < queue_->seen_at + word_lasts &&
+         queue_->seen_at >= queue_->since + queue_watched_for &&
+         queue_->age >= queue_->least_age + fallen_behind_by &&
+         now >= std::max(barred_until_, wrote_until_ + link_tried_every);
+}
+
+bool PacePolicy::is_due_for_stalls(Duration own_stalls, Uptime now) const {
   if (now >= told_at_ + word_lasts || now < barred_until_) return false;
   const Duration own = std::max(own_stalls, former_stalls_.at(now.time_since_epoch()));
   return writers_stalls_ >= std::max(stalls_told_from, times_steadier * own);

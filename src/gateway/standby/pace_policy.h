@@ -1,10 +1,12 @@
-// Decides when a standby should replace a writer whose machine keeps stalling.
+// Decides when a standby should replace a writer whose machine keeps stalling, or whose link cannot
+// carry its batches.
 //
-// It must be far steadier itself, and was so too when it last wrote, so that the two do not take
+// It must do far better itself, and did so too when it last wrote, so that the two do not take
 // turns. And its own records must come in time. See journal/a-pause-is-no-death.md.
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/fading.h"
 #include "freezeframe/records.h"
@@ -16,16 +18,31 @@ class PacePolicy {
   // A writer tells its standby of stalls from this much a second on.
   static constexpr Duration stalls_told_from = 40ms;
 
-  // This gateway has begun to stand by. Both of these are as in `Stalls::per_second`.
-  void begin(Duration own_stalls, Uptime now);
+  // This gateway has begun to stand by. Stalls are as in `Stalls::per_second`.
+  void begin(Duration own_stalls, bool has_written, Uptime now);
   void on_writers_stalls(Duration stalls, Uptime now);
+
+  // By one replica: how much longer the writer's last batch took to reach it than this gateway's
+  // round trip did, and how old the writer's delivered seal is.
+  void on_writers_delay(Duration delay, Duration seal_age, Uptime now);
 
   // One of that sensor's records came here after its lateness. `rate` is zero if it has none.
   void on_late_record(SensorId sensor, double rate, Uptime now);
 
-  bool is_due(Duration own_stalls, Uptime now) const;
+  bool is_due_for_stalls(Duration own_stalls, Uptime now) const;
+  bool is_due_for_its_link(Uptime now) const;
 
  private:
+  // While every replica shows a long delay.
+  struct Queue {
+    Uptime since;
+    Uptime seen_at;
+    Duration least_age{};
+    Duration age{};
+  };
+
+  std::optional<Queue> queue_;
+  Uptime wrote_until_ = long_ago;
   Fading former_stalls_{30s};
   Duration writers_stalls_{};
   Uptime told_at_ = long_ago;

@@ -39,7 +39,8 @@ bool Standby::begin() {
   hearing_since_ = hearing_since();
   late_after_ = group_.stream.lateness();
   if (std::exchange(stood_by_, true)) return false;
-  pace_.begin(context_.stalls.per_second(context_.now.steady), context_.now.steady);
+  pace_.begin(context_.stalls.per_second(context_.now.steady), group_.stream.has_had_a_stream(),
+              context_.now.steady);
   return true;
 }
 
@@ -123,13 +124,22 @@ void Standby::review_misses() {
     relieve_until_ = now + overlooked_for;
 }
 
-// With a backlog on either side, a takeover would cost more than the stalls do.
+void Standby::note_writers_delay(const Frontier& answer) {
+  if (!answer.reading || answer.slot_sealed == beginning_of_time) return;
+  const Uptime now = context_.now.steady;
+  const Duration round_trip = now - std::clamp(answer.reading->asked_at, now - 1h, now);
+  pace_.on_writers_delay(std::clamp<Duration>(answer.slot_delay, 0ns, 1h) - round_trip,
+                         context_.clock - std::max(watch_.slot_sealed(), context_.clock - 1h), now);
+}
+
+// With a backlog on either side, a takeover would cost more than stalls do.
 void Standby::review_pace() {
   const Uptime now = context_.now.steady;
-  if (pace_.is_due(context_.stalls.per_second(now), now) && !may_lack_records() && !draining_ &&
-      behind() < relieves_when_behind_max &&
+  const bool is_steadier = pace_.is_due_for_stalls(context_.stalls.per_second(now), now) &&
+                           behind() < relieves_when_behind_max;
+  if ((is_steadier || pace_.is_due_for_its_link(now)) && !may_lack_records() && !draining_ &&
       std::ranges::includes(own_sensors(), writers_sensors())) {
-    RARE_PATH("gateway: a steadier standby asks for the group");
+    RARE_PATH("gateway: a quicker standby asks for the group");
     relieve_until_ = now + overlooked_for;
   }
 }
@@ -148,7 +158,8 @@ void Standby::listen() {
   }
 }
 
-void Standby::on_frontier() {
+void Standby::on_frontier(const Frontier& answer) {
+  note_writers_delay(answer);
   if (may_be_deaf_) deaf_until_ = context_.now.steady;
   if (context_.now.steady >= reviewed_at_ + review_every) {
     reviewed_at_ = context_.now.steady;

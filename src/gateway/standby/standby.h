@@ -4,7 +4,7 @@
 // passed a parcel, none of it can be saved any more, and it goes down the late lane. That drops a
 // record only on evidence that the group has its key, and logs any other. So a standby takes over
 // only from silence, from a writer that has taken on, or still hears, only some of its sensors, or
-// from one that keeps stalling.
+// from one that keeps stalling or falling behind.
 #pragma once
 
 #include "gateway/late/late_lane.h"
@@ -23,7 +23,7 @@ class Standby {
 
   // The writer's sensors, or this gateway's, have changed.
   void on_sensors_changed() { unwritten_.reset(); }
-  void on_frontier();
+  void on_frontier(const Frontier& answer);
 
   void on_writers_stalls(Duration stalls) { pace_.on_writers_stalls(stalls, context_.now.steady); }
 
@@ -56,6 +56,7 @@ class Standby {
   bool has_unwritten_record(const Parcel& parcel);
   void on_late_record(std::uint32_t index);
   void review_misses();
+  void note_writers_delay(const Frontier& answer);
   void review_pace();
   bool may_lack_records() const;
   Duration behind() const;

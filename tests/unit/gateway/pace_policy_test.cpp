@@ -7,11 +7,11 @@ namespace {
 
 class StallingWriter : public testing::Test {
  protected:
-  StallingWriter() { policy.begin({}, start); }
+  StallingWriter() { policy.begin({}, false, start); }
 
   bool is_due_after(Duration time, Duration own_stalls = {}) {
     policy.on_writers_stalls(200ms, start + time);
-    return policy.is_due(own_stalls, start + time);
+    return policy.is_due_for_stalls(own_stalls, start + time);
   }
 
   static constexpr Uptime start{1h};
@@ -23,11 +23,11 @@ TEST_F(StallingWriter, IsReplacedByAFarSteadierStandbyThatHasListened) {
   EXPECT_FALSE(is_due_after(900ms));
   EXPECT_FALSE(is_due_after(1s, 51ms));
   EXPECT_TRUE(is_due_after(1s, 50ms));
-  EXPECT_FALSE(policy.is_due({}, start + 2s)) << "its word is old";
+  EXPECT_FALSE(policy.is_due_for_stalls({}, start + 2s)) << "its word is old";
 }
 
 TEST_F(StallingWriter, IsReplacedOnlyLaterByOneThatStalledAsAWriter) {
-  policy.begin(200ms, start);
+  policy.begin(200ms, true, start);
   EXPECT_FALSE(is_due_after(55s));
   EXPECT_TRUE(is_due_after(65s));
 }
@@ -45,6 +45,36 @@ TEST_F(StallingWriter, StaysForLongAfterALateRecordOfASensorWithNoRate) {
   policy.on_late_record(sensor, 0, start);
   EXPECT_FALSE(is_due_after(9min));
   EXPECT_TRUE(is_due_after(10min));
+}
+
+class QueuedWriter : public testing::Test {
+ protected:
+  // Answers come every 20 ms for a second, in which the seal's age changes by so much.
+  bool is_due_after(bool has_written, Duration growth, int quick_one_in = 0) {
+    Uptime now{1h};
+    policy.begin({}, has_written, now);
+    for (int answer = 1; answer <= 50; ++answer) {
+      const bool is_quick = quick_one_in != 0 && answer % quick_one_in == 1;
+      policy.on_writers_delay(is_quick ? 1ms : 60ms, 1s + growth * answer / 50, now += 20ms);
+    }
+    return policy.is_due_for_its_link(now);
+  }
+
+  PacePolicy policy;
+};
+
+TEST_F(QueuedWriter, IsReplacedOnlyIfItFallsFurtherBehind) {
+  EXPECT_TRUE(is_due_after(false, 300ms));
+  EXPECT_FALSE(is_due_after(false, 0ms));
+  EXPECT_FALSE(is_due_after(false, -300ms));
+}
+
+TEST_F(QueuedWriter, StaysIfOneReplicaGetsItsBatchesInTime) {
+  EXPECT_FALSE(is_due_after(false, 3s, 3));
+}
+
+TEST_F(QueuedWriter, StaysIfTheStandbyHasJustHadItsTurn) {
+  EXPECT_FALSE(is_due_after(true, 300ms));
 }
 
 }  // namespace

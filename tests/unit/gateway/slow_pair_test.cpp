@@ -123,6 +123,24 @@ TEST_F(SlowPair, HandsTheGroupOnceToTheSteadierGateway) {
   expect_all_saved();
 }
 
+TEST_F(SlowPair, HandsTheGroupOverIfTheWritersLinkFallsBehind) {
+  for (int milliseconds = 0; milliseconds < 600; ++milliseconds) {
+    writer.seat.hop += 300us;
+    run(1);
+  }
+  EXPECT_TRUE(writes(standby));
+  writer.seat.hop = {};
+  expect_all_saved();
+}
+
+TEST_F(SlowPair, HandsNothingOverIfItIsTheNodesThatFallBehind) {
+  for (int milliseconds = 0; milliseconds < 600; ++milliseconds) {
+    rig.hop += 100us;
+    run(1);
+  }
+  EXPECT_TRUE(writes(writer));
+}
+
 TEST_F(SlowPair, HandsNothingOverForOneStall) {
   run(47, {{&writer.seat, 8}});
   run(1000);

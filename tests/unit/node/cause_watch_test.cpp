@@ -56,6 +56,7 @@ class CauseWatchTest : public testing::Test, Standing, Network, Workers, Store::
   const Config* current() const override { return &config; }
   Instant frontier() const override { return start; }
   std::uint64_t delivered(StreamId /*stream*/) const override { return batches; }
+  Duration delay_of(StreamId /*stream*/) const override { return {}; }
   Instant delivered_seal(StreamId /*stream*/) const override { return frontier(); }
   std::optional<Peer> writer_of(StreamId /*stream*/) const override { return {}; }
   std::optional<Row> provisional_row(Instant /*at*/) const override { return {}; }

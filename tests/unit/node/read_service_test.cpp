@@ -35,6 +35,7 @@ class ReadServiceTest : public testing::Test, Standing, Network, Store::Listener
   const Config* current() const override { return &config; }
   Instant frontier() const override { return stable; }
   std::uint64_t delivered(StreamId /*stream*/) const override { return 0; }
+  Duration delay_of(StreamId /*stream*/) const override { return {}; }
   Instant delivered_seal(StreamId /*stream*/) const override { return stable; }
   std::optional<Peer> writer_of(StreamId /*stream*/) const override { return {}; }
   std::optional<Row> provisional_row(Instant at) const override {
