@@ -258,7 +258,8 @@ Result<std::uint32_t> Admin::add_hold(const AddHold& hold) {
   const CatalogPtr catalog = cached();
   std::uint32_t id = 0;
   for (const EventHold& each : TRY(catalog->dataset(hold.dataset))->holds) {
-    if (each.from == kept.from && each.to == kept.to && each.why == hold.why) id = each.id;
+    // The directory may have lengthened its margin already.
+    if (each.from <= kept.from && each.to == kept.to && each.why == hold.why) id = each.id;
   }
   const Hold added{hold.from, hold.to};
   const storage::Spans gone = parts_in(added, TRY(await_keeping(hold.dataset, added)));

@@ -42,6 +42,22 @@ bool keep_all_of(const Settings& lost, DatasetHead& dataset) {
   return more;
 }
 
+// A picture among lost instants is that of their start, so a hold that begins there needs that too.
+std::optional<DatasetHead> with_starts_of_losses_held(const DatasetHead& dataset) {
+  std::optional<DatasetHead> head;
+  for (const auto& [after, through] : dataset.lost_spans()) {
+    for (std::size_t place = 0; place < dataset.holds.size(); ++place) {
+      const EventHold& hold = dataset.holds[place];
+      if (hold.from <= after || hold.from > through) continue;
+      if (!head) head = dataset;
+      head->holds[place].from = after;
+      head->holds[place].lead = hold.span_from() - after;
+    }
+  }
+  if (head) ++head->settings_version;
+  return head;
+}
+
 }  // namespace
 
 void Losses::on_entry(const Entry& entry) {
@@ -184,7 +200,7 @@ std::optional<DatasetHead> with_given_up(const DatasetHead& dataset, const Group
     }
   }
   all = storage::merged(std::move(all));
-  if (all == listed) return std::nullopt;
+  if (all == listed) return with_starts_of_losses_held(dataset);
   DatasetHead head = dataset;
   head.given_up.clear();
   for (const auto& [from, to] : all) head.given_up.push_back({from, to});

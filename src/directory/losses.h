@@ -66,7 +66,7 @@ class Losses {
 };
 
 // I8. The dataset with the spans that these replicas have given up, if it lacks any. Clients go by
-// that list to read around them.
+// that list to read around them. Each hold that begins in a lost span then keeps that span's start.
 std::optional<DatasetHead> with_given_up(const DatasetHead& dataset, const GroupStatus& status);
 
 }  // namespace freezeframe::directory

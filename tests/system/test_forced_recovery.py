@@ -10,8 +10,8 @@ import pytest
 from harness import Cluster, eventually
 from nodes import kill_nodes, settle, start_nodes
 from python_package import freezeframe
-from usage import (MakeCluster, digest, digests, import_text, loaded, nanos, now, picture, place,
-                   rows, save, shifted, sleep_until)
+from usage import (HOLD_LEAD, MS, MakeCluster, digest, digests, import_text, loaded, nanos, now,
+                   picture, place, rows, save, shifted, sleep_until)
 
 LOST = "exit 4"
 
@@ -122,6 +122,37 @@ def test_a_span_that_crosses_a_loss_can_be_read_with_a_gap(make_cluster: MakeClu
         table = store.range(nanos(start), nanos(end), allow_lost=True).to_pandas()
     assert list(table["v"]) == values
     cluster("range", start, end, expect=4)
+
+
+def test_a_hold_that_begins_in_a_loss_can_be_read_with_a_gap(cluster: Cluster) -> None:
+    def answers() -> list[Any]:
+        return [rows(cluster, *read, *span, "--allow-lost") for read in (
+            ["gaps"], ["events", "--where", "v > 1"], ["range", "--every", "1ms"])]
+
+    for group, sensor in enumerate(["meter", "breaker"]):
+        place(cluster, sensor, group)
+        last = save(cluster, sensor, 1)
+    cluster("verify", last)
+    kill_nodes(cluster, 3, 4)
+    sleep_until(now(), 1)
+    [(after, through)] = recover(cluster)
+    eventually(lambda: cluster.json("dataset", "list", "--json")["datasets"][0]["lost"])
+    sleep_until(through, 0.01)
+    save(cluster, "meter", 4)
+    span = shifted(through, -MS), save(cluster, "breaker", 5)
+    assert nanos(span[0]) - HOLD_LEAD > nanos(after)
+    hold = cluster.json("hold", "add", *span, "--why", "a fault", "--json")
+    assert (hold["id"], nanos(hold["from"])) == (1, nanos(span[0]))
+    before = answers()
+    assert [each["value"] for each in before[1]] == [4, 5]
+
+    cluster("dataset", "set", "live", "--retention", "1s", "--yes")
+    later = now(1)
+    eventually(lambda: all(
+        cluster("at", later, "--sensors", sensor, expect=None).returncode == 4
+        for sensor in ("meter", "breaker")))
+    assert answers() == before
+    assert cluster.json("hold", "list", "--json")["holds"] == [hold]
 
 
 def test_the_mark_needs_no_directory(make_cluster: MakeCluster) -> None:

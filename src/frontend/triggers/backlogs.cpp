@@ -162,6 +162,7 @@ Result<> check_logged(Comparison& views, const Trigger& trigger, Hold span, cons
   const Sensors& selected = logged.selected;
   const auto& backlogs = logged.backlogs;
   std::vector<Hold> spans;
+  spans.reserve(backlogs.size());
   for (const auto& [sensor, own] : backlogs) spans.push_back(own);
   for (const Hold& joined : storage::merged(spans)) {
     Sensors sensors;
