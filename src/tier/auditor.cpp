@@ -9,12 +9,22 @@
 namespace freezeframe::tier {
 namespace {
 
+Result<bool> has_children_with_receipts(Round& round, const FileRef& index) {
+  const auto children = round.children_of(index);
+  if (!children) return false;
+  for (const FileRef& child : *children) {
+    if (!TRY(round.objects.find(child, round.witness()))) return false;
+  }
+  return true;
+}
+
 // A restore needs the object even while the nodes have the file, and they may never evict it.
 // Returns whether it was damaged, missing or not read back.
 Result<bool> mend_object(Round& round, Uploader& uploader, const FileRef& file) {
   GroupObjects& objects = round.objects;
   const bool was_stored =
-      uploader.has_stored(file) || (!file.is_late() && file.to <= round.out.status.stored_through);
+      uploader.has_stored(file) || (file.is_late() ? uploader.has_stored_above(file)
+                                                   : file.to <= round.out.status.stored_through);
   if (!was_stored || round.is_absent(file) || objects.manifest().awaits_reading(file.name) ||
       !objects.manifest().kept.covers_span_of(file)) {
     return false;
@@ -22,7 +32,10 @@ Result<bool> mend_object(Round& round, Uploader& uploader, const FileRef& file) 
   const auto found = TRY(objects.find(file, Witness::another_node));
   if (found && TRY(check_object(round, *found, file))) return false;
   // O1. An index may still be waiting for its turn, or for the indexes beneath it.
-  if (!found && file.has_children() && !uploader.has_stored(file)) return false;
+  if (!found && file.has_children() && !uploader.has_stored(file) &&
+      !(file.is_late() && TRY(has_children_with_receipts(round, file)))) {
+    return false;
+  }
   TRY(uploader.upload(round, file));
   TRY(uploader.commit(round));
   return true;

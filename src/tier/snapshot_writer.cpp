@@ -157,8 +157,10 @@ Result<> SnapshotWriter::write(Round& round, Uploader& uploader, const Capture& 
                               .sensors = capture.config.sensors_claimed,
                               .recovery = recovery_of(capture.config)};
   if (!TRY(list_awaited(round, uploader, base, base.all_roots(), snapshot.awaited))) return {};
+  // O1. An index must wait for the uploader, since its receipt vouches for all that is beneath it.
   for (const FileRef& file : snapshot.awaited) {
-    if (capture.late_files.contains(file.name)) TRY(uploader.upload(round, file));
+    if (!file.has_children() && capture.late_files.contains(file.name))
+      TRY(uploader.upload(round, file));
   }
   TRY(uploader.commit(round));
   if (!TRY(write_log(round, capture))) return {};

@@ -135,6 +135,10 @@ bool Uploader::has_stored_beneath(const FileRef& file) const {
          std::ranges::any_of(stored_, [&](const auto& each) { return file.is_above(each.second); });
 }
 
+bool Uploader::has_stored_above(const FileRef& file) const {
+  return std::ranges::any_of(stored_, [&](const auto& each) { return each.second.is_above(file); });
+}
+
 void Uploader::report(Round& round) const {
   const Need kept = round.objects.manifest().always_kept();
   const Spans only_here = without(round.in.base->kept, kept.spans);

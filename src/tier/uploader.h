@@ -23,6 +23,7 @@ class Uploader {
   // Whether the file is known to be in the tier, with all that is beneath it.
   bool has_stored(const FileRef& file) const { return stored_.contains(file.name); }
   bool has_stored_beneath(const FileRef& file) const;
+  bool has_stored_above(const FileRef& file) const;
   // Uploads this one file now, or mends its object. It is listed at the next `commit`.
   Result<> upload(Round& round, const FileRef& file);
   Result<> commit(Round& round);
