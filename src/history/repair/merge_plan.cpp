@@ -83,6 +83,10 @@ class Planner {
     return {};
   }
 
+  bool never_came(const FileRef& damaged) const {
+    return goal_.absent_never_came && is_absent(tree_.folder(), damaged.name);
+  }
+
   bool is_sound(const FileRef& ref) {
     // It was checked as it left. If it is listed as damaged, an operator may yet put it back.
     if (tree_.folder().tier && is_absent(tree_.folder(), ref.name)) return true;
@@ -131,8 +135,7 @@ class Planner {
     plan_.from_log = common(left, {{own_.at(), at}});
     left = without(left, plan_.from_log);
     for (const FileRef& block : damaged_blocks_) {
-      if (common(left, {span_of(block)}).empty()) continue;
-      if (goal_.absent_never_came && is_absent(tree_.folder(), block.name)) continue;
+      if (common(left, {span_of(block)}).empty() || never_came(block)) continue;
       const Result<Spans> sound = sound_spans(tree_.folder(), block);
       if (!sound) return fail(ErrorCode::unavailable, "{}", sound.error().message);
       plan_.from_damaged_blocks.emplace_back(block, common(left, *sound));
@@ -209,7 +212,7 @@ class Planner {
         continue;
       }
       if (peers_.late.through < own_.late.through) TRY(cannot_merge());
-      in_doubt_ |= is_sound(file.file);
+      in_doubt_ |= !never_came(file.file) && is_sound(file.file);
       do_without(file);
       missing.push_back(file.times());
     }

@@ -21,7 +21,7 @@ struct MergeGoal {
   std::vector<FileRef> damaged;
   Instant logged_through;          // It has every entry that was logged up to here.
   bool log_has_entries = false;    // Rejected records, in batches that are beneath the peer's base.
-  bool absent_never_came = false;  // E7. So a damaged block that is absent is in no tier either.
+  bool absent_never_came = false;  // E7. So a damaged file that is absent is in no tier either.
 };
 
 // What no source has any more, in sound form.
