@@ -33,8 +33,12 @@ void Canvass::overhear(NodeId from, const Message& message, Now now) {
     return !peer.verified ||
            std::ranges::any_of(peer.unheard, [this](NodeId node) { return node != state_.self; });
   };
+  // In a new group, an empty disk is only waiting for its Create. A damaged one may have had it.
+  const auto knows_of_the_group = [this](const Hello& peer) {
+    return state_.intact() || (peer.intact && (peer.accepted != Term{} || state_.vote.accepted));
+  };
   if (hello != nullptr && lacks_a_majority(*hello) && !hello->has_left && has_questions() &&
-      (state_.intact() || (hello->intact && hello->accepted != Term{}))) {
+      knows_of_the_group(*hello)) {
     needed_until_ = now.steady + timing::presence;
     life_ = state_.intact() ? state_.shown_life : message.life;
   }
