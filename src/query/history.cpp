@@ -429,7 +429,7 @@ class StoredHistory final : public History {
     if (thorough || (upkeep_is_due_ && now.steady >= next_tick_)) {
       next_tick_ = now.steady + timing::tick;
       retention_.count(std::max(store_.below_frontier(), base()), others_stable_, now.steady);
-      compactor_.set_awaits_files(copier_.backfill().active());
+      compactor_.set_awaits_files(copier_.awaits_rollups());
       const bool copies = copier_.copying() && !copier_.awaits_room(now);
       upkeep_is_due_ =
           copies || source_.pins_base(now) || !compactor_.start_next(thorough, free_bytes_);

@@ -5,6 +5,7 @@ import os
 from harness import Cluster, eventually
 from nodes import kill_nodes, settle, start_nodes, status
 from python_package import freezeframe as ff
+from test_spools_of_callers import add_to_group_1
 from usage import MakeCluster, digest, now, place, save
 
 UNAVAILABLE = "exit 5"
@@ -36,7 +37,8 @@ def make_blocks_without_node_3(cluster: Cluster) -> dict[str, str]:
             for _ in range(100):
                 writer.append("camera", {"frame": os.urandom(65536)})
             writer.flush()
-            return all(blocks_of(cluster, node) for node in (4, 5))
+            return all(any(os.path.getsize(file) > 65536 for file in blocks_of(cluster, node))
+                       for node in (4, 5))
         eventually(has_blocks)
     return {instant: digest(cluster, instant) for instant in (first, second)}
 
@@ -89,3 +91,33 @@ def test_from_the_log_of_a_replica_that_has_left(make_cluster: MakeCluster) -> N
     start_nodes(cluster, 3)
     eventually(lambda: digest(cluster, first, "--replica", 0, wait="1s") == answer)
     assert digest(cluster, second, "--replica", 0, wait="1s") == UNAVAILABLE
+
+
+def test_history_that_never_returns_stops_neither_rollups_nor_backups(
+        make_cluster: MakeCluster) -> None:
+    def has_expired(instant: str) -> bool:
+        return cluster("at", instant, "--sensors", "relay", expect=None).returncode == 4
+
+    cluster = make_cluster(groups=2, spares=3)
+    vault = cluster.dir / "vault"
+    add_to_group_1(cluster, "relay")
+    cluster("dataset", "set", "live", "--rollup", "10ms", "--retention", "1s", "--yes")
+    rolled_up = save(cluster, "relay")
+    eventually(lambda: has_expired(rolled_up))
+    cluster("dataset", "set", "live", "--retention", "1h")
+    make_blocks_without_node_3(cluster)
+    await_newcomer(cluster)
+    kill_nodes(cluster, 4, 5)
+    eventually(lambda: cluster("recover", "--trust-disks", expect=None).returncode == 0)
+    cluster("replace", "--after", "never")
+
+    later = save(cluster, "relay")
+    cluster("dataset", "set", "live", "--retention", "1s", "--yes")
+    eventually(lambda: has_expired(later))
+    cluster("dataset", "set", "live", "--retention", "1h")
+    eventually(lambda: "lacks the rollups of group 1"
+               in cluster("backup", "--to", vault, expect=None).stderr)
+    newest = save(cluster, "relay")
+    cluster("backup", "--to", vault)
+    cluster("restore", "--from", vault, "--dataset", "live", "--as", "copy")
+    assert digest(cluster, newest, "--dataset", "copy") == digest(cluster, newest)

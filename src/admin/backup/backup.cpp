@@ -13,6 +13,7 @@
 #include "admin/backup/mending.h"
 #include "admin/timing.h"
 #include "runtime/clock.h"
+#include "text/time_text.h"
 
 namespace freezeframe::backup {
 namespace {
@@ -377,6 +378,14 @@ class Backup {
     Outcome outcome = outcome_of(folder_, manifest, TRY(contents_of(manifest)).catalog);
     TRY(folder_.commit(manifest));
     std::ranges::copy(flaws, std::back_inserter(outcome.warnings));
+    for (const auto& [id, copier] : copiers_) {
+      if (const std::optional<Instant> through = copier.lacks_rollups_through()) {
+        outcome.warnings.push_back(fmt::format(
+            "This backup lacks the rollups of {} up to {}, which its replicas have yet to fetch. "
+            "Start a node that had them, and back up again.",
+            describe_group(id), format_instant(*through)));
+      }
+    }
     outcome.failure = failure;
     std::ranges::copy_if(
         manifest.earlier, std::back_inserter(outcome.changed),

@@ -225,11 +225,42 @@ bool GroupCopier::copy_again(const LogPiece& piece) {
   });
 }
 
+// It is `expired` only if every replica has said that it lacks the file.
+Result<> GroupCopier::copy_from_any(NodeId first, const storage::FileRef& file) {
+  Result<> copied = copy_file(first, file);
+  for (const NodeId node : roster_) {
+    if (copied || copied.error().code != ErrorCode::expired) break;
+    if (node != first) copied = copy_file(node, file);
+  }
+  return copied;
+}
+
+// Rollups may be kept for ever, so to wait for them to expire would end the group's backups. They
+// are fetched from new to old, so the first that no replica has is followed by few that any has.
+Result<> GroupCopier::leave_out_unfetched_rollups(NodeId node, storage::Base& base) {
+  storage::Base alone{.rollups = base.rollups};
+  storage::Rollups& rollups = alone.rollups;
+  TRY(folder_.walk(copy_.id, alone, [&](const storage::FileRef& file) -> Result<> {
+    const Result<> copied = copy_from_any(node, file);
+    if (copied || copied.error().code != ErrorCode::expired) return copied;
+    lacks_rollups_through_ = file.to;
+    rollups.horizon = std::max(rollups.horizon, file.to);
+    rollups.held = storage::common(rollups.held, {{file.to, end_of_time}});
+    return {};
+  }));
+  std::erase_if(rollups.roots, [&](const storage::FileRef& root) { return !alone.keeps(root); });
+  rollups.covered = storage::common(rollups.covered, rollups.kept());
+  base.rollups = std::move(rollups);
+  return {};
+}
+
 Result<> GroupCopier::copy_base(NodeId node) {
   const Bytes wrapped = TRY(download(node, {current_base}));
   const Result<ByteSpan> encoded = storage::unwrap(wrapped);
   if (!encoded) return moved_on(node);
   storage::Base base = TRY(deserialize<storage::Base>(*encoded));
+  lacks_rollups_through_.reset();
+  if (yardstick_.are_all_fetching()) TRY(leave_out_unfetched_rollups(node, base));
   // Beneath an index, only what its base kept was copied.
   if (base_ && (!storage::without(base.kept, base_->kept).empty() ||
                 !storage::without(base.rollups.kept(), base_->rollups.kept()).empty()))
@@ -237,11 +268,16 @@ Result<> GroupCopier::copy_base(NodeId node) {
   std::set<FileName> seen;
   const auto take = [&](const storage::FileRef& file) {
     seen.insert(file.name);
-    return copy_file(node, file);
+    if (!yardstick_.are_all_fetching()) return copy_file(node, file);
+    Result<> copied = copy_from_any(node, file);
+    if (!copied && copied.error().code == ErrorCode::expired)
+      copied.error().message = "its replicas have yet to fetch the history";
+    return copied;
   };
   TRY(folder_.walk(copy_.id, base, take, complete_));
   complete_.merge(seen);
-  copy_.base = TRY(folder_.put(copy_.id, *encoded));
+  copy_.base = TRY(lacks_rollups_through_ ? folder_.put(copy_.id, serialize(base))
+                                          : folder_.put(copy_.id, *encoded));
   copy_.base_at = base.at();
   added_from_ = beginning_of_time;
   base_ = std::move(base);

@@ -61,11 +61,16 @@ class GroupCopier {
   // The copy has every record up to here, and every entry of the late log that was logged by then.
   Instant revised_to() const { return revised_to_; }
 
+  // The copy lacks the rollups up to here, since the last of them were only on nodes that are gone.
+  std::optional<Instant> lacks_rollups_through() const { return lacks_rollups_through_; }
+
  private:
   Result<> catch_up_with(NodeId node, bool new_base);
   Result<ReplicaStatus> status_of(NodeId node);
   Result<std::optional<DigestSum>> digest_at(Instant at);
   Result<> copy_base(NodeId node);
+  Result<> copy_from_any(NodeId first, const storage::FileRef& file);
+  Result<> leave_out_unfetched_rollups(NodeId node, storage::Base& base);
   tl::unexpected<Error> lacks(NodeId node, const storage::FileRef& file);
   Result<Bytes> download(NodeId node, const storage::FileRef& ref);
   Result<> copy_log(NodeId node, const ReplicaStatus& status);
@@ -84,6 +89,7 @@ class GroupCopier {
   Yardstick yardstick_{{}, roster_.size()};
   GroupStatus last_survey_;
   Instant revised_to_ = beginning_of_time;
+  std::optional<Instant> lacks_rollups_through_;
   bool has_all_acked_ = false;
   Instant added_from_ = end_of_time;
   std::optional<storage::Base> base_;  // Once all its files are here.

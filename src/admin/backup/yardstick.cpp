@@ -24,6 +24,7 @@ Yardstick::Yardstick(const GroupStatus& status, std::size_t roster_size)
   term_ = best->config->term;
   held_ = storage::merged(best->config->settings.holds);
   const auto is_whole = [](const auto& each) { return !has_unfetched(each.second); };
+  are_all_fetching_ = status.size() == roster_size && std::ranges::none_of(status, is_whole);
   storage::Spans lost = std::ranges::any_of(status, is_whole) ? held_ : storage::Spans();
   std::map<StreamId, std::vector<std::uint64_t>> counts;
   for (const auto& [node, replica] : status) {
@@ -70,7 +71,7 @@ Result<> Yardstick::check_archive(const ReplicaStatus& source) const {
 }
 
 Result<> Yardstick::check_history(const ReplicaStatus& source) const {
-  if (has_unfetched(source))
+  if (has_unfetched(source) && !are_all_fetching_)
     return fail(ErrorCode::unavailable, "a replica has yet to fetch the history");
   if (!fullest_ || !source.keeping || !keeps_more(*fullest_, *source.keeping)) return {};
   return fail(ErrorCode::unavailable, "a replica keeps less of the history than another");

@@ -21,11 +21,16 @@ class Yardstick {
   // `unavailable` if it lacks a held span that some replica may have.
   Result<> check_holds(const storage::Base& base) const;
 
-  // `unavailable` if a member keeps more of a retention that has been lengthened.
+  // `unavailable` if a member keeps more of a retention that has been lengthened, or if the source
+  // has yet to fetch history that another may have.
   Result<> check_history(const ReplicaStatus& source) const;
+
+  // Every replica has answered, and each has yet to fetch some of the history.
+  bool are_all_fetching() const { return are_all_fetching_; }
 
  private:
   bool of_majority_;
+  bool are_all_fetching_ = false;
   Term term_;
   std::map<StreamId, std::uint64_t> acked_;  // At most.
   storage::Spans held_;

@@ -10,6 +10,9 @@ namespace {
 constexpr std::string_view backfill_note_name = "unfetched";
 constexpr std::size_t lacking_max = 1024;
 
+// Long enough for a node that has the files to restart, and to answer a search.
+constexpr Duration stranded_after = 8 * timing::search_every;
+
 Instant needed_through(const FileRef& file) { return file.is_late() ? end_of_time : file.to; }
 
 }  // namespace
@@ -97,6 +100,7 @@ void Backfill::forget_list() {
   asked_.clear();
   download_.reset();
   must_list_ = true;
+  in_vain_since_ = never;
 }
 
 Spans Backfill::unfetched() const {
@@ -110,6 +114,8 @@ Spans Backfill::unfetched() const {
 bool Backfill::awaits(const FileRef& file) const {
   return active() && (file.is_late() ? through_ == end_of_time : file.from < through_);
 }
+
+bool Backfill::is_stranded(Now now) const { return now.steady - stranded_after >= in_vain_since_; }
 
 void Backfill::on_chunk(Peer from, const FileChunk& chunk, Now now) {
   if (!download_) return;
@@ -147,6 +153,7 @@ Uptime Backfill::on_turn(bool copying, Now now) {
 Uptime Backfill::start_download(Now now) {
   while (!lacking_.empty() && !store_.base->keeps(lacking_.front())) lacking_.pop_front();
   if (lacking_.empty() && !must_list_ && !missed_.empty()) {
+    in_vain_since_ = std::min(in_vain_since_, now.steady);
     search_for_missed(now);
     missed_.clear();
     must_list_ = true;
@@ -291,6 +298,7 @@ void Backfill::save(Bytes bytes) {
         out_of_room_ = !saved && saved.error().code == ErrorCode::no_space;
         if (!saved) return out_of_room_ ? void() : store_.on_failed(saved.error());
         fetched_bytes_ += file.size;
+        in_vain_since_ = never;
         must_list_ = must_list_ || file.has_children();
         if (!lacking_.empty()) lacking_.pop_front();
       });

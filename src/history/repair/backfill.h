@@ -70,6 +70,9 @@ class Backfill {
   // Whether the file may be missing only because its turn has not come.
   bool awaits(const FileRef& file) const;
 
+  // Whether it has asked every source for all that it lacks, and has long had nothing from any.
+  bool is_stranded(Now now) const;
+
   void on_chunk(Peer from, const FileChunk& chunk, Now now);
   // It stands still while the store is `copying` a base, which may change what is needed.
   Uptime on_turn(bool copying, Now now);
@@ -103,6 +106,7 @@ class Backfill {
   std::optional<Spans> search_;
   std::vector<FileRef> sought_;
   Uptime search_at_ = long_ago;
+  Uptime in_vain_since_ = never;
 
   std::optional<std::uint64_t> listed_under_;  // The store's count of adoptions.
   std::shared_ptr<std::set<FileName>> complete_;

@@ -215,7 +215,7 @@ Uptime Copier::take_steps(Now now) {
       send_(peer_of(download_->peer()), *ask);
     }
     if (download_->state() == Download::State::running) return download_->due();
-    finish_download();
+    finish_download(now);
   }
   if (job_ || copy_ || damaged_.empty() || peers_.empty()) return never;
   return next_repair_;
@@ -269,7 +269,7 @@ void Copier::start_repair_step(Now now) {
   start_copy_step(now);
 }
 
-void Copier::finish_download() {
+void Copier::finish_download(Now now) {
   Download done = *std::exchange(download_, std::nullopt);
   const bool complete = done.state() == Download::State::complete;
   patience_ = complete ? done.patience() : timing::retry_download_after;
@@ -279,6 +279,7 @@ void Copier::finish_download() {
   if (!complete && repairs() && copy_->lacking.empty() && done.take().empty()) {
     // E7. It gives no base while it fetches its own history, and no repair waits for that.
     missing_with_[copy_->peer] = {{beginning_of_time, end_of_time}};
+    if (backfill_.is_stranded(now)) note_peer_is_fetching_too();
     return stop_copy();
   }
   if (!complete) return on_file(fail({ErrorCode::not_found, {}}));
@@ -353,6 +354,20 @@ void Copier::note_peer_cannot_help() {
         tried->second.asked.contains(copy_->peer))
       tried->second.merged.insert(copy_->peer);
   }
+}
+
+// It has no base to merge, so it cannot help with any file that it has been asked for. Once every
+// peer is so, those files were only on nodes that are gone.
+void Copier::note_peer_is_fetching_too() {
+  for (auto& [name, tried] : tried_) {
+    if (tried.asked.contains(copy_->peer)) tried.merged.insert(copy_->peer);
+  }
+}
+
+bool Copier::awaits_rollups() const {
+  return backfill_.active() && std::ranges::none_of(damaged_, [this](const FileRef& file) {
+           return file.is_rollup() && is_beyond_repair(file);
+         });
 }
 
 void Copier::forget_what_is_mended() {

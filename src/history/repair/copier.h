@@ -42,6 +42,9 @@ class Copier {
   void on_chunk(Peer from, const FileChunk& chunk, Now now);
   Uptime on_turn(Now now);
 
+  // Whether a missing rollup may be missing only because it has yet to be fetched.
+  bool awaits_rollups() const;
+
  private:
   enum class Purpose { catch_up, fill, repair, graft };
 
@@ -83,13 +86,14 @@ class Copier {
   void start_copy_step(Now now);
   void start_repair_step(Now now);
   void download(NodeId peer, const FileRef& file, Duration pause);
-  void finish_download();
+  void finish_download(Now now);
   void parse_offer(Bytes bytes);
   void take_offer(Result<Base> offer, Now now);
   std::vector<FileRef> overdue_blocks() const;
   bool holds_up_retention(const FileRef& file) const;
   bool is_beyond_repair(const FileRef& file) const;
   void note_peer_cannot_help();
+  void note_peer_is_fetching_too();
   void forget_what_is_mended();
   bool do_without(const FileRef& file);
   Spans own_spans() const;

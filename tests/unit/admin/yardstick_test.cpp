@@ -40,6 +40,14 @@ TEST(Yardstick, AHoldIsExcusedOnlyIfAMajorityAnswersAndAllLackIt) {
   EXPECT_TRUE(by({lacks, replica(DatasetKind::live)}).check_holds({}));
 }
 
+TEST(Yardstick, AReplicaThatIsFetchingIsASourceOnlyIfAllThreeAre) {
+  ReplicaStatus fetching = replica(DatasetKind::live);
+  fetching.keeping->unfetched = {held};
+  EXPECT_FALSE(by({fetching, fetching, replica(DatasetKind::live)}).check_history(fetching));
+  EXPECT_FALSE(by({fetching, fetching}).check_history(fetching));
+  EXPECT_TRUE(by({fetching, fetching, fetching}).check_history(fetching));
+}
+
 TEST(Yardstick, AnOpenArchiveNeedsAllThatAMajorityMayHold) {
   const Yardstick three = by({of_archive(9, 4), of_archive(5, 4), of_archive(2, 2)});
   EXPECT_FALSE(three.check_archive(of_archive(9, 4)));

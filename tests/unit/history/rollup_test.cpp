@@ -632,6 +632,78 @@ TEST_P(RollupOfDamage, PassesNoHeldBlockWhileAPeerIsAway) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RollupOfDamage, testing::Range<std::uint64_t>(1, 4));
 
+// E7. Three newcomers have taken a base from `rig`, and none of its records' or rollups' files.
+class RollupOfUnfetched : public Rollup {
+ protected:
+  RollupOfUnfetched() {
+    traffic.config.revisions_from = beginning_of_time;
+    traffic.config.level = own_level;
+    settings.retention = 100ms;
+    reconfigure();
+    live(60);
+    rig.run(1s);
+    settings.retention.reset();
+    reconfigure();
+    for (Rig* each : all) {
+      each->configure(traffic.config);
+      (*each)->put_off_backfill(each->now.steady + 1h);
+      (*each)->copy_base(rig.node, nullptr, true);
+      each->run_with({&rig}, 2s);
+      unfetched_to = std::max(unfetched_to, (*each)->base());
+      traffic.feed(*each);
+    }
+    settings.retention = 20ms;
+    ++settings.version;
+    for (Rig* each : all) {
+      each->configure(traffic.config);
+      Nodes peers{first.node, second.node, third.node};
+      peers.erase(std::ranges::find(peers, each->node));
+      (*each)->learn(settings, peers);
+      (*each)->put_off_backfill(long_ago);
+    }
+  }
+
+  void go_on(Duration time, const std::vector<Rig*>& peers) {
+    for (; time > 0s; time -= 1s) {
+      traffic.grow(10);
+      for (Rig* each : {&keeper, &first, &second, &third}) traffic.feed(*each);
+      first.run_with(peers, 1s);
+    }
+  }
+
+  Rig first{NodeId{3}};
+  Rig second{NodeId{4}};
+  Rig third{NodeId{5}};
+  const std::vector<Rig*> all{&first, &second, &third};
+  Instant unfetched_to = beginning_of_time;
+};
+
+TEST_P(RollupOfUnfetched, PassesWhatOnlyDeadNodesHad) {
+  ASSERT_FALSE(rollups_of(first).roots.empty());
+  go_on(90s, {&second, &third});
+  for (Rig* each : all) {
+    ASSERT_GT((*each)->horizon(), unfetched_to + 100ms) << (*each)->usage().trouble;
+    const Instant end = round_up(unfetched_to, every);
+    EXPECT_FALSE(each->ask(SummaryQuery{end - 10 * every, end}));
+    expect_same(*each, {end, round_down((*each)->horizon(), every)});
+  }
+}
+
+TEST_P(RollupOfUnfetched, PassesNothingWhileAPeerIsAway) {
+  go_on(60s, {&second});
+  EXPECT_LT(first->horizon(), unfetched_to);
+}
+
+TEST_P(RollupOfUnfetched, PassesNothingThatARestartedNodeBrings) {
+  go_on(10s, {&second, &third});
+  for (Rig* each : all) (*each)->set_leavers({rig.node});
+  go_on(40s, {&second, &third, &rig});
+  ASSERT_GT(first->horizon(), unfetched_to);
+  expect_same(first);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RollupOfUnfetched, testing::Range<std::uint64_t>(1, 4));
+
 // One record at 100 s, a step of two minutes, and a retention of 125 s.
 class LongStep : public testing::Test {
  protected:
