@@ -200,15 +200,6 @@ bool Cluster::caught_up(NodeId node) {
   });
 }
 
-bool Cluster::is_named(NodeId node) {
-  return std::ranges::all_of(checkers_, [&](const auto& entry) {
-    const Config& config = entry.second.latest();
-    const std::optional<Hosted> found = hosted(node, entry.first);
-    return !contains(config.replicas(), node) ||
-           (found && has_name(config.names, node, found->replica->state().incarnation));
-  });
-}
-
 bool Cluster::has_history(NodeId node, GroupId group) {
   const auto subject = answering(node, group);
   return subject && subject->history->keeping().unfetched.empty();

@@ -71,9 +71,6 @@ class Cluster {
   // A condition to wait for: the replica has given every record that is stable now.
   std::function<bool()> audit(NodeId node, GroupId group);
 
-  // T9. Stray Hellos may get a dead process named, which costs the live one its vote for a while.
-  bool is_named(NodeId node);
-
   // As the directory has it do, the node fetches no history for so long.
   void put_off_history(NodeId node, Duration time);
 

@@ -21,6 +21,7 @@ int run_command_line(int argc, char** argv) {
   bool tiered = false;
   bool many_writers = false;
   bool lost_site = false;
+  bool lost_history = false;
   std::string only;
   int verbosity = 0;
   app.add_option("--seed", seed, "Replay one seed");
@@ -41,6 +42,8 @@ int run_command_line(int argc, char** argv) {
       ->excludes("--tier");
   app.add_flag("--lost-site", lost_site, "Then force a recovery, and let the old roster return")
       ->excludes("--beyond", "--only", "--tier", "--many-writers");
+  app.add_flag("--lost-history", lost_history, "Then force one on a newcomer that has no files")
+      ->excludes("--beyond", "--only", "--tier", "--many-writers", "--lost-site");
   app.add_option("--story", story, "Play this story, with only its timing drawn from the seed")
       ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
@@ -51,6 +54,7 @@ int run_command_line(int argc, char** argv) {
     const Operator kind = unprompted ? Operator::absent : Operator::prompt;
     const Theme theme = tiered ? Theme::tier : many_writers ? Theme::many_writers : Theme::none;
     if (lost_site) return run(world, within_model, kind, Theme::lost_site);
+    if (lost_history) return run(world, within_model, kind, Theme::lost_history);
     if (only == "both") return run(world, both, kind, theme);
     if (!only.empty())
       return run(world, only == "storage" ? storage_only : gateways_only, kind, theme);
@@ -64,10 +68,11 @@ int run_command_line(int argc, char** argv) {
     return 0;
   }
   campaign.replay =
-      fmt::format("sim{}{}{}{}{}{}{} --seed", lost_site ? " --lost-site" : "",
-                  tiered ? " --tier" : "", many_writers ? " --many-writers" : "",
-                  beyond ? " --beyond" : "", unprompted ? " --unprompted" : "",
-                  only.empty() ? "" : " --only " + only, story.empty() ? "" : " --story " + story);
+      fmt::format("sim{}{}{}{}{}{}{}{} --seed", lost_site ? " --lost-site" : "",
+                  lost_history ? " --lost-history" : "", tiered ? " --tier" : "",
+                  many_writers ? " --many-writers" : "", beyond ? " --beyond" : "",
+                  unprompted ? " --unprompted" : "", only.empty() ? "" : " --only " + only,
+                  story.empty() ? "" : " --story " + story);
   campaign.run = [&](std::uint64_t each) {
     World world(each, World::Verbosity::quiet);
     play(world);

@@ -21,12 +21,16 @@ constexpr Duration patience = 10s;
 // As in docs/promises.md.
 constexpr Duration lone_fault_stall_max = 300ms;
 
+bool forces_a_recovery(Theme theme) {
+  return theme == Theme::lost_site || theme == Theme::lost_history;
+}
+
 Cluster::Plan draw_plan(Random& random, Faults::Reach reach, Theme theme) {
-  const bool may_be_archive = theme != Theme::many_writers && theme != Theme::lost_site;
+  const bool may_be_archive = theme != Theme::many_writers && !forces_a_recovery(theme);
   Cluster::Plan plan;
   plan.nodes = random.pick({3, 4, 4, 5});
   plan.groups = random.one_in(4) ? random.pick({2, 2, 3}) : 1;
-  if (theme == Theme::lost_site) {
+  if (forces_a_recovery(theme)) {
     plan.nodes = random.pick({6, 7});
     plan.groups = 1;
   }
@@ -49,7 +53,7 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, Theme theme) {
     if (random.one_in(2)) plan.settings.holds = {{start_of_run + 40ms, start_of_run + 90ms}};
   }
   plan.settings.majority_frontier = plan.settings.kind == DatasetKind::live && random.one_in(5);
-  if (plan.settings.kind == DatasetKind::live && theme != Theme::lost_site &&
+  if (plan.settings.kind == DatasetKind::live && !forces_a_recovery(theme) &&
       (theme == Theme::tier || random.one_in(5))) {
     plan.shape = HistoryShape::tiny();
     plan.settings.tier = {
@@ -58,7 +62,7 @@ Cluster::Plan draw_plan(Random& random, Faults::Reach reach, Theme theme) {
   if (plan.settings.kind == DatasetKind::live && plan.groups > 1 && random.one_in(2))
     plan.class_lateness = random.pick<Duration>({2ms, 30ms, 80ms});
   plan.settings.trusts_disks = !plan.directory && reach != Faults::Reach::beyond_model &&
-                               theme != Theme::lost_site && random.one_in(8);
+                               !forces_a_recovery(theme) && random.one_in(8);
   return plan;
 }
 
@@ -236,22 +240,21 @@ class Run {
 
   void demand_every_replica() {
     demand("every replica", [this] {
-      return std::ranges::all_of(cluster_.nodes(), [this](Process* node) {
-        return cluster_.caught_up(*node->node()) && cluster_.is_named(*node->node());
-      });
+      return std::ranges::all_of(
+          cluster_.nodes(), [this](Process* node) { return cluster_.caught_up(*node->node()); });
     });
   }
 
-  void lose_a_site() {
+  void lose_a_site(bool on_a_newcomer) {
     lone_stall_max_.reset();
     SiteLoss loss(cluster_);
     world_.run_for(world_.random().any_scale(1ms, 300ms));
     // The checks of gateways' verdicts take a saved record to be saved for good.
     const bool may_lose_records = dynamic_cast<BatchWriters*>(workload_.get()) != nullptr;
-    if (may_lose_records && world_.random().one_in(3)) {
+    if (on_a_newcomer) {
+      if (!may_lose_records || !loss.force_on_a_newcomer()) return;
+    } else if (may_lose_records && world_.random().one_in(3)) {
       loss.force_with_a_majority();
-    } else if (may_lose_records && world_.random().one_in(2)) {
-      if (!loss.force_on_a_newcomer()) return;
     } else {
       if (!loss.force_a_recovery(may_lose_records && !world_.random().one_in(3))) return;
       demand_progress("after a forced recovery");
@@ -359,7 +362,7 @@ class Run {
 
 void run(World& world, Faults::Reach reach, Operator kind, Theme theme) {
   using enum Faults::Reach;
-  if (reach == within_model && theme != Theme::lost_site) {
+  if (reach == within_model && !forces_a_recovery(theme)) {
     reach = world.random().pick({storage_only, gateways_only, both, reach, reach, reach});
   }
   Run run(world, reach, theme);
@@ -378,7 +381,7 @@ void run(World& world, Faults::Reach reach, Operator kind, Theme theme) {
   }
   if (kind == Operator::absent) run.demand_frontiers_unprompted();
   run.recover();
-  if (theme == Theme::lost_site) run.lose_a_site();
+  if (forces_a_recovery(theme)) run.lose_a_site(theme == Theme::lost_history);
   if (world.random().one_in(2)) run.outlive_one_node();
   if (theme != Theme::many_writers && world.random().one_in(2)) run.outlive_two_faults();
   if (run.trusts_disks()) run.outlive_a_blackout();

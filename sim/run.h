@@ -10,7 +10,7 @@ namespace freezeframe::sim {
 enum class Operator : std::uint8_t { prompt, absent };
 
 // What every live dataset of a campaign has, whatever else is drawn.
-enum class Theme : std::uint8_t { none, tier, many_writers, lost_site };
+enum class Theme : std::uint8_t { none, tier, many_writers, lost_site, lost_history };
 
 // Returns only if every check held.
 void run(World& world, Faults::Reach reach, Operator kind, Theme theme);

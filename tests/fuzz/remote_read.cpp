@@ -18,17 +18,20 @@ CatalogView one_sensor() {
   return {dataset, {SensorId{0}}};
 }
 
+void check_plan(const Selector& selector, const Plan& plan) {
+  CHECK(plan.start >= selector.start && plan.end <= selector.end, "it keeps to its span");
+  if (!plan.steps) return;
+  const std::int64_t count = plan.steps->count_through(plan.end);
+  CHECK(count == 0 || plan.steps->instant(count - 1) <= plan.end, "no step is past the end");
+  CHECK(plan.steps->instant(count) > plan.end, "no step is left out");
+}
+
 void check_request(std::string_view body) {
   static const CatalogView view = one_sensor();
   for (const Selector& selector : parse_request(body).value_or(std::vector<Selector>())) {
     const auto matched = match_channels(view, selector.matchers);
     CHECK(!matched || matched->size() <= 1, "a channel is one series");
-    const Plan plan = plan_for(selector, 5, true);
-    CHECK(plan.start >= selector.start && plan.end <= selector.end, "it keeps to its span");
-    if (!plan.steps) continue;
-    const std::int64_t count = plan.steps->count_through(plan.end);
-    CHECK(count == 0 || plan.steps->instant(count - 1) <= plan.end, "no step is past the end");
-    CHECK(plan.steps->instant(count) > plan.end, "no step is left out");
+    for (const bool thins : {false, true}) check_plan(selector, plan_for(selector, 5, thins));
   }
 }
 
