@@ -19,7 +19,7 @@ from scripted_pmu import Counting
 from site_gateway import Gateway, final_records, late_log
 from substation import Publisher, breaker, goose, sample, sampled
 from test_substation import SAMPLES, STATES, make_link
-from usage import nanos, now
+from usage import nanos, now, within
 
 
 @pytest.fixture
@@ -108,16 +108,17 @@ def test_a_stall_within_the_lateness_costs_no_frame_and_no_connection(trio: Clus
     assert len(counting.sent_on) == 1 and "device_away" not in gateway.log()
 
 
+@pytest.mark.parametrize("keys", ["", "cfg = 2"], ids=["default", "cfg2"])
 @pytest.mark.parametrize("scheme, is_shy", [("tcp", False), ("tcp", True), ("udp", False)])
 def test_a_device_that_is_told_to_send_again_has_no_late_frame(trio: Cluster, scheme: str,
-                                                               is_shy: bool) -> None:
+                                                               is_shy: bool, keys: str) -> None:
     """Its frames take 0.8 s, and with it away the seal is at the clock. A shy one gives no
     configuration until it is sending."""
     host = private_host()
     with contextlib.closing(Device(host, 4712, delay=0.8)) as device:
         trio("dataset", "set", "live", "--lateness", "5s")
         address = f"{scheme}://{device.address}"
-        gateway = Gateway(trio, f'devices = [{{ address = "{address}", cfg = 2 }}]')
+        gateway = Gateway(trio, f'[[devices]]\naddress = "{address}"\n{keys}\n')
         wait_for_frames(device)
     eventually(lambda: "device_away" in gateway.log() and is_free(trio))
     time.sleep(1)
@@ -206,6 +207,16 @@ def test_a_stop_does_not_lower_the_lateness(isolated: Cluster, bus: Publisher) -
     eventually(lambda: "lateness_lowered" in gateway.log())
     gateway.stop()
     assert '"lateness":"2ms"' not in isolated("dataset", "list", "--json").stdout
+
+
+@known_bug("a gateway that is gone for good keeps the lateness that it needed", fails_at="within")
+def test_the_lateness_falls_once_a_stopped_gateways_sensors_are_retired(trio: Cluster) -> None:
+    with contextlib.closing(Device(private_host(), 4712, delay=0.3)) as device:
+        gateway = Gateway(trio, listed(device))
+        eventually(lambda: "lateness_raised" in gateway.log() and "sensor_admitted" in gateway.log())
+        gateway.stop()
+    trio("sensors", "North", "--retire")
+    assert within(5, lambda: '"lateness":"2ms"' in trio("dataset", "list", "--json").stdout)
 
 
 @pytest.mark.skipif(not shutil.which("setpriv"), reason="needs setpriv")

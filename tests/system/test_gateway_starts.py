@@ -4,10 +4,12 @@ import json
 import os
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from gateways import MakeDevice, assert_all_kept, listing, wait_for_frames
 from harness import Cluster, eventually
+from known_bugs import known_bug
 from nodes import kill_nodes, paused, start_nodes
 from site_gateway import Gateway
 from usage import nanos
@@ -90,6 +92,25 @@ def test_a_start_with_no_spool_says_from_when_it_vouches(trio: Cluster,
     gateway = Gateway(trio, listing(device))
     gateway.stop()
     assert not vouches_from(gateway) and not gateway.lost_spans()
+
+
+@known_bug("nothing reports the frames of a spool that was removed before a reboot",
+           fails_at="lost_spans")
+def test_a_spool_that_is_removed_before_a_reboot_is_reported(trio: Cluster,
+                                                             make_device: MakeDevice) -> None:
+    device = make_device()
+    with paused(trio):
+        gateway = Gateway(trio, listing(device), wait=False)
+        wait_for_frames(device)
+        assert gateway.stop()["kept"] > 0
+    shutil.rmtree(gateway.folder)
+    for owner in Path(f"/dev/shm/freezeframe-notes-{os.geteuid()}").glob("*/data"):
+        if owner.resolve() == trio.file.resolve():
+            shutil.rmtree(owner.parent)
+
+    gateway = Gateway(trio, listing(device))
+    gateway.stop()
+    assert gateway.lost_spans()
 
 
 @pytest.mark.parametrize("removed", ["everything", "the spool", "its folder of records"])

@@ -1,6 +1,7 @@
 // Which branch of a dataset each of two runs with one identity may change.
 #include <gmock/gmock.h>
 
+#include "support/expected_to_fail.h"
 #include "tier/dataset_tier.h"
 #include "tier/restore_points.h"
 #include "world/bucket.h"
@@ -103,6 +104,17 @@ TEST_F(BranchesTest, ACloneBeginsABranchAndTakesNothingFromItsOriginal) {
   EXPECT_THAT(original.tier.ask_for_confirmation(dataset.head),
               testing::HasSubstr("--confirm s3://bucket --dataset live@0000000000000007.0"));
   EXPECT_THAT(clone.tier.ask_for_confirmation(dataset.head), testing::HasSubstr("07.1"));
+}
+
+// Its runs have the original's numbers, which are drawn at a start.
+TEST_F(BranchesTest, ACloneWithItsOriginalsMemoryIsNoKeeperBesideIt) {
+  runs = 0;
+  Directory clone = start_a_directory();
+  run_alone(clone);
+  Tenure cloned = start();
+  const std::optional<BranchNumber> of_the_clone = renew(cloned, {clone.voucher});
+  const ExpectedToFail known("of_the_clone");
+  EXPECT_NE(of_the_clone, renew(replica, {original.voucher}));
 }
 
 TEST_F(BranchesTest, ATierWithNoKeepersAndNoMarksIsNotTakenForUnused) {
