@@ -19,4 +19,4 @@ With no recovery, a node that returned with the history in its log, or in blocks
 
 **Cost.** While a file is missing everywhere, one small message to each node every 2 s. A node opens a folder that was set aside on its live thread, as it does any replica.
 
-**Tests.** `model/taken_back.pml`, `StrandedNewcomer.*`, `TwoBranches.*`, `test_taking_history_back.py`, and `sim --lost-site`.
+**Tests.** `model/taken_back.pml`, `StrandedNewcomer.*`, `TwoBranches.*`, `test_taking_history_back.py`, and `sim --lost-history`.
