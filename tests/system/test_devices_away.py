@@ -213,7 +213,8 @@ def test_a_stop_does_not_lower_the_lateness(isolated: Cluster, bus: Publisher) -
 def test_the_lateness_falls_once_a_stopped_gateways_sensors_are_retired(trio: Cluster) -> None:
     with contextlib.closing(Device(private_host(), 4712, delay=0.3)) as device:
         gateway = Gateway(trio, listed(device))
-        eventually(lambda: "lateness_raised" in gateway.log() and "sensor_admitted" in gateway.log())
+        eventually(lambda: "lateness_raised" in gateway.log())
+        eventually(lambda: "sensor_admitted" in gateway.log())
         gateway.stop()
     trio("sensors", "North", "--retire")
     assert within(5, lambda: '"lateness":"2ms"' in trio("dataset", "list", "--json").stdout)
