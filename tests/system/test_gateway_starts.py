@@ -11,6 +11,7 @@ from gateways import MakeDevice, assert_all_kept, listing, wait_for_frames
 from harness import Cluster, eventually
 from known_bugs import known_bug
 from nodes import kill_nodes, paused, start_nodes
+from pmu import Device
 from site_gateway import Gateway
 from usage import nanos
 
@@ -74,15 +75,19 @@ def vouches_from(gateway: Gateway) -> list[int]:
             if '"spool_begun"' in line]
 
 
-def test_a_start_with_no_spool_says_from_when_it_vouches(trio: Cluster,
-                                                         make_device: MakeDevice) -> None:
-    """A run that never reached the cluster has left no other trace."""
-    device = make_device()
+def remove_a_spool_that_never_reached(trio: Cluster, device: Device) -> None:
     with paused(trio):
         gateway = Gateway(trio, listing(device), wait=False)
         wait_for_frames(device)
         assert gateway.stop()["kept"] > 0
     shutil.rmtree(gateway.folder)
+
+
+def test_a_start_with_no_spool_says_from_when_it_vouches(trio: Cluster,
+                                                         make_device: MakeDevice) -> None:
+    """A run that never reached the cluster has left no other trace."""
+    device = make_device()
+    remove_a_spool_that_never_reached(trio, device)
 
     before = time.time_ns()
     gateway = Gateway(trio, listing(device))
@@ -99,11 +104,7 @@ def test_a_start_with_no_spool_says_from_when_it_vouches(trio: Cluster,
 def test_a_spool_that_is_removed_before_a_reboot_is_reported(trio: Cluster,
                                                              make_device: MakeDevice) -> None:
     device = make_device()
-    with paused(trio):
-        gateway = Gateway(trio, listing(device), wait=False)
-        wait_for_frames(device)
-        assert gateway.stop()["kept"] > 0
-    shutil.rmtree(gateway.folder)
+    remove_a_spool_that_never_reached(trio, device)
     for owner in Path(f"/dev/shm/freezeframe-notes-{os.geteuid()}").glob("*/data"):
         if owner.resolve() == trio.file.resolve():
             shutil.rmtree(owner.parent)

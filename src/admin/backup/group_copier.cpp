@@ -241,7 +241,7 @@ Result<> GroupCopier::leave_out_unfetched_rollups(NodeId node, storage::Base& ba
   storage::Base alone{.rollups = base.rollups};
   storage::Rollups& rollups = alone.rollups;
   TRY(folder_.walk(copy_.id, alone, [&](const storage::FileRef& file) -> Result<> {
-    const Result<> copied = copy_from_any(node, file);
+    Result<> copied = copy_from_any(node, file);
     if (copied || copied.error().code != ErrorCode::expired) return copied;
     lacks_rollups_through_ = file.to;
     rollups.horizon = std::max(rollups.horizon, file.to);
