@@ -16,6 +16,8 @@ prints the results, and the first machine prints how busy all were. A run is one
     FILE[,OPTION...]        `bench`, on a new cluster. The options are:
         faults              Nodes and collectors are paused and killed, one each second.
         kills               With `faults`: each is the kill of a node.
+        rack                A third of the nodes, one of each group, are dead for 9 s.
+        seconds=N           In place of `--seconds`.
         tls                 With the certificates that `init` has made in `--certificates`.
         trace               Each machine leaves its messages in `--out`, for lag_stages.py.
         collectors=N        In place of one for ten groups.
@@ -47,7 +49,8 @@ EVENT = struct.Struct("<qqQIHBc")  # As in src/runtime/monitoring/event_ring.h.
 NUMBER = struct.Struct("<q")
 PORTS_PER_RUN = 400
 RUN_SECONDS_MAX = 120
-TRACED_NS = 8 * 10**9
+RACK_DEAD_SECONDS = 9
+TRACED_NS = 5 * 10**9
 
 
 class Load(NamedTuple):
@@ -187,6 +190,7 @@ class Sitting:
         self.choose(0)
         self.meeting = Meeting(options.port, options.me, list(self.roles))
         self.number = 0
+        self.seconds: int = options.seconds
         self.processes: list[subprocess.Popen[bytes]] = []
         self.environment = dict(os.environ)
 
@@ -232,7 +236,7 @@ class Sitting:
                    "hosts=" + ",".join(self.of["node"]),
                    "collectors=" + ",".join(self.of["collector"]),
                    "path=direct", "tick_us=3333", "sample=3", "bytes=34667", "picture=10400",
-                   "reply=coded", "twins=1", f"seconds={self.options.seconds}", *settings)
+                   "reply=coded", "twins=1", f"seconds={self.seconds}", *settings)
 
     def write_cluster_file(self, tls: bool) -> Path:
         text = f'version = 1\nid = "{self.number + 1:016x}"\ninsecure = true\n'
@@ -252,7 +256,7 @@ class Sitting:
         join = ("--join", f"{self.reader}:{self.port}")
         if self.role == "reader":
             self.start(program, "bench", scenario, *cluster, "--groups", self.options.groups,
-                       "--seconds", self.options.seconds, "--seed", random.randrange(1 << 30),
+                       "--seconds", self.seconds, "--seed", random.randrange(1 << 30),
                        "--listen", f"0.0.0.0:{self.port}", "--json")
         elif self.role == "node":
             self.start(program, "node", *cluster, "--id", self.index, "--dir", self.folder / "data")
@@ -264,14 +268,31 @@ class Sitting:
                 self.start(program, "bench-gateway", *cluster, *join, "--standby",
                            "--id", (self.index + 1) % len(self.of["gateway"]))
 
+    def seconds_until_measured(self, scenario: Path) -> float:
+        warmup = tomllib.loads(scenario.read_text()).get("warmup", "3s")
+        return int(warmup.removesuffix("s")) + float(self.options.start_up)
+
+    def start_again(self, process: subprocess.Popen[bytes]) -> None:
+        assert isinstance(process.args, list)
+        self.start(*process.args)
+
+    def lose_rack(self, scenario: Path, ended: threading.Event) -> None:
+        if self.options.me not in self.of["node"][::3]:
+            return
+        if ended.wait(self.seconds_until_measured(scenario) + 2):
+            return
+        self.processes[-1].kill()
+        print(f"run {self.number}: killed at {time.time():.3f}")
+        if not ended.wait(RACK_DEAD_SECONDS):
+            self.start_again(self.processes[-1])
+
     def strike(self, scenario: Path, only_kills: bool, ended: threading.Event) -> None:
         """Every machine draws the same victims. Nodes are of one rack, so no group loses two."""
         draw = random.Random(self.number)
         nodes = draw.sample(self.of["node"][::3], len(self.of["node"][::3]))
         collectors = draw.sample(self.of["collector"], len(self.of["collector"]))
-        warmup = tomllib.loads(scenario.read_text()).get("warmup", "3s")
-        first = time.monotonic() + int(warmup.removesuffix("s")) + self.options.start_up
-        for turn in range(self.options.seconds - 2):
+        first = time.monotonic() + self.seconds_until_measured(scenario)
+        for turn in range(self.seconds - 2):
             spares_nodes = turn % 3 == 2 and not only_kills
             victims, place = (collectors, turn // 3) if spares_nodes else (nodes, turn)
             if victims[place % len(victims)] != self.options.me:
@@ -284,8 +305,7 @@ class Sitting:
             print(f"run {self.number}: {'killed' if kills else 'paused'} at {time.time():.3f}")
             time.sleep(0.5)
             if kills:
-                assert isinstance(process.args, list)
-                self.start(*process.args)
+                self.start_again(process)
             else:
                 process.send_signal(signal.SIGCONT)
 
@@ -351,11 +371,14 @@ class Sitting:
         traced = "trace" in settings
         named = dict(each.split("=") for each in settings if "=" in each)
         self.environment = os.environ | named | {"FREEZEFRAME_TRACE": str(rings) if traced else ""}
+        self.seconds = int(named.get("seconds", self.options.seconds))
         rings.mkdir()
         self.choose(int(named.get("collectors", 0)))
         ended = threading.Event()
         watches = self.role == "idle" and self.index < int(named.get("watchers", 0))
         helper = (threading.Thread(target=self.watch, args=(ended,)) if watches
+                  else threading.Thread(target=self.lose_rack, args=(Path(what), ended))
+                  if "rack" in settings
                   else threading.Thread(target=self.strike,
                                         args=(Path(what), "kills" in settings, ended)))
         try:
@@ -371,10 +394,10 @@ class Sitting:
             else:
                 self.start_store(Path(what), named.get("program", self.options.program),
                                  "tls" in settings)
-            if watches or "faults" in settings:
+            if watches or "faults" in settings or "rack" in settings:
                 helper.start()
             if self.role == "reader" and self.processes:
-                limit = threading.Timer(self.options.seconds + 60, self.processes[0].kill)
+                limit = threading.Timer(self.seconds + 60, self.processes[0].kill)
                 limit.start()
                 self.processes[0].wait()
                 limit.cancel()
