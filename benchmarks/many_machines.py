@@ -429,7 +429,9 @@ class Sitting:
     def stop(self) -> None:
         for process in self.processes:
             process.kill()
-            process.wait()
+            if process.wait() < 0 and process.returncode != -signal.SIGKILL:
+                print(f"run {self.number}: {self.role} {self.index} died of signal"
+                      f" {-process.returncode}")
         self.processes = []
 
 

@@ -266,7 +266,8 @@ void Asker::note_straggle(Group& group, const GroupRead& read) {
   constexpr int steps = 8;
   evictions_ += evicted ? 1 : 0;
   if (read.evicted_by_proxy()) return;
-  straggle_ += evicted ? straggle_ / steps : -straggle_ / (steps * evicts_one_in_);
+  const bool pressed = evicted || read.asked_only_for_data();
+  straggle_ += pressed ? straggle_ / steps : -straggle_ / (steps * evicts_one_in_);
   straggle_ = std::clamp(straggle_, timing::straggle_min, timing::straggle_max);
 }
 

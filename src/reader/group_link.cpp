@@ -37,7 +37,7 @@ void GroupLink::learn(NodeId from, const ReadReply& reply, Now now) {
     rows_.add(*reply.row);
     if (reply.proxy != ProxyToken{} && reply.proxy == token()) proxies_.add(*reply.row);
     note_sums(*reply.row, reply.sums);
-    note_trip(reply, now);
+    note_trip(from, reply, now);
   }
   frontier_ = std::max(frontier_, reply.frontier);
   if (reply.crowded) crowded_until_ = now.steady + timing::crowd_remembered;
@@ -145,17 +145,24 @@ bool GroupLink::is_far() const {
 }
 
 void GroupLink::note_wanted(const Epoch& epoch, Now now) {
-  if (std::exchange(wanted_, epoch) != epoch) wanted_at_ = now.steady;
+  if (std::exchange(wanted_, epoch) != Wanted(epoch)) wanted_at_ = now.steady;
+}
+
+void GroupLink::note_asked_again(ReadId read, NodeId node, Now now) {
+  wanted_ = std::pair(read, node);
+  wanted_at_ = now.steady;
 }
 
 void GroupLink::doubt_distance() { far_trips_ = std::max(far_trips_ - far_trips_per_other, 0); }
 
-void GroupLink::note_trip(const ReadReply& reply, Now now) {
+void GroupLink::note_trip(NodeId from, const ReadReply& reply, Now now) {
   if (reply.answer && reply.outcome == ReadReply::Outcome::provisional) {
     if (const auto* picture = std::get_if<PictureAnswer>(&reply.answer->body))
       part_size_ = picture->records.size();
   }
-  if (wanted_at_ == never || reply.row->epoch != wanted_) return;
+  if (wanted_at_ == never) return;
+  const bool is_the_data = reply.answer && wanted_ == Wanted(std::pair(reply.id, from));
+  if (!is_the_data && wanted_ != Wanted(reply.row->epoch)) return;
   const Duration taken = now.steady - std::exchange(wanted_at_, never);
   if (taken < timing::far_trip_min || taken > timing::far_trip_max) return doubt_distance();
   far_trips_ = std::min(far_trips_ + 1, far_trips_max);

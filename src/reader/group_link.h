@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <variant>
 
 #include "reader/proxies.h"
 #include "reader/question.h"
@@ -52,7 +53,9 @@ class GroupLink {
 
   // Whether a second request takes so long that a live read should have two replicas send the data.
   bool is_far() const;
-  void note_wanted(const Epoch& epoch, Now now);  // V5, which times the round trip.
+  // These time the round trip: of V5, or of a request for data that the first source is late with.
+  void note_wanted(const Epoch& epoch, Now now);
+  void note_asked_again(ReadId read, NodeId node, Now now);
   void doubt_distance();
 
   // Whether so many read the group that a live read should ask only one replica.
@@ -95,6 +98,9 @@ class GroupLink {
     Uptime at;
   };
 
+  // A row of an epoch, or one replica's data for a read.
+  using Wanted = std::variant<Epoch, std::pair<ReadId, NodeId>>;
+
   struct Sums {
     NodeId node{};
     Term term;
@@ -104,7 +110,7 @@ class GroupLink {
 
   void note_sums(const Row& row, const std::optional<std::vector<RunningSum>>& sums);
   NodeId first_member_from(std::uint64_t position) const;
-  void note_trip(const ReadReply& reply, Now now);
+  void note_trip(NodeId from, const ReadReply& reply, Now now);
   void set_rosters(const Nodes& roster, const Nodes& next_roster);
 
   GroupId group_;
@@ -119,8 +125,8 @@ class GroupLink {
   Instant frontier_ = beginning_of_time;
   std::optional<NodeId> favourite_;
   Duration round_trip_{};
-  Epoch wanted_;
-  Uptime wanted_at_ = never;  // Until a row of that epoch comes.
+  Wanted wanted_;
+  Uptime wanted_at_ = never;  // Until that comes.
   int far_trips_ = 0;
   std::size_t part_size_ = 0;  // Of the latest live picture.
   Duration leeway_{};

@@ -433,7 +433,9 @@ void GroupRead::press(const Nodes& holding, Now now) {
   const Epoch& latest = *link_.rows().latest_epoch();
   const auto holds = [&](NodeId node) { return contains(holding, node); };
   pressed_at_ = now.steady;
-  if (!std::ranges::all_of(latest.view.members, holds)) {
+  // By D8 the two are enough as they are, and then only the data is missing.
+  const bool needs_a_view = unconfirmed_ || link_.rows().stable(latest.term) < at_;
+  if (needs_a_view && !std::ranges::all_of(latest.view.members, holds)) {
     RARE_PATH("read: asked for an eviction");
     wanted_ = Epoch{latest.term, {latest.view.number + 1, holding}};
     link_.note_wanted(*wanted_, now);
@@ -442,10 +444,12 @@ void GroupRead::press(const Nodes& holding, Now now) {
   if (!unconfirmed_ && !holds(data_source_)) {
     hedged_ = true;
     data_source_ = holding.front();
+    if (!needs_a_view) link_.note_asked_again(id_, data_source_, now);
   }
   for (const NodeId node : holding) {
     Leg& leg = leg_of(node);
     const bool for_data = node == data_source_ && !unconfirmed_;
+    if (!needs_a_view && !for_data) continue;
     leg.request = for_data ? Request::data_when_held : Request::notice_when_held;
     leg.state = Leg::State::asked;
     leg.silent_since = now.steady;

@@ -7,7 +7,8 @@
 //
 // If two replicas hold the instant and a member trails, those two are asked to adopt the view
 // without it (V5). Their next rows end the wait, and one of them brings the data if that is
-// missing. An asker that has their proxies does not wait for those rows (V7). Where asking again
+// missing. An asker that has their proxies does not wait for those rows (V7). If any two rows
+// deliver (D8), nobody is evicted, and one of the two is only asked for the data. Where asking again
 // takes long, two members send the data at once, so that any two replies have it.
 //
 // A group that has many live readers says so. Each of those then asks one replica alone for a final
@@ -75,6 +76,7 @@ class GroupRead {
 
   // The epoch that it asked for, unless it then gave up on the fast path.
   std::optional<Epoch> eviction() const { return fast_ ? wanted_ : std::nullopt; }
+  bool asked_only_for_data() const { return fast_ && hedged_ && !wanted_; }
   bool evicted_by_proxy() const { return by_proxy_; }
 
  private:

@@ -180,7 +180,8 @@ void Router::on_alarm(const ShareReadPtr& read) {
   } else if (now_ >= read->twin_due()) {
     RARE_PATH("read: asked a collector's twin for its copy");
     read->twin_asked_at = now_;
-    // Doubling against a thirty-second settles where one read in 23 is fetched twice.
+    read->twin_wait = share.twin_wait;
+    // Doubling against a thirty-second settles where one read in 23 is fetched twice in vain.
     share.twin_wait = std::min(2 * share.twin_wait, timing::twin_wait_max);
     ask_collector(*read, share.collectors.back(), false);
   }
@@ -216,8 +217,14 @@ void Router::on_share(NodeId from, ShareReply&& reply) {
   RARE_PATH("read: a share from a collector");
   share.twin_wait = std::max(share.twin_wait - share.twin_wait / 32, timing::twin_wait_min);
   end(*read);
-  if (from_twin && read->twin_asked_at != never && answered_before <= read->twin_asked_at)
+  if (from_twin && read->twin_asked_at != never && answered_before <= read->twin_asked_at) {
+    // The first had stalled, so the wait was not too short. It still grows a little, so that at
+    // most one read in five comes twice, whatever the link does.
+    static const int twin = getenv("TWIN") ? atoi(getenv("TWIN")) : 1;  // DBG
+    if (twin == 1)  // DBG
+    share.twin_wait = std::min(share.twin_wait, read->twin_wait + read->twin_wait / 8);
     swap_collectors(share);
+  }
   for (std::size_t i = 0; i < reply.answers.size(); ++i) {
     finish(read->tasks[i], std::move(reply.answers[i]));
   }

@@ -75,6 +75,7 @@ class Router final : public Machine {
     Uptime alarm;
     Uptime twin_ready_at = never;
     Uptime twin_asked_at = never;
+    Duration twin_wait{};  // Its share's, just before then.
     Uptime replicas_asked_at = never;
 
     Uptime deadline() const { return tasks.front().terms.deadline; }

@@ -36,6 +36,12 @@ constexpr std::size_t questions_many = 8;
 constexpr Duration far_ack_min = 1ms;
 constexpr Duration far_ack_max = 4ms;
 
+// In a large fleet each group is seldom asked, yet some chain holds up every picture. So for this
+// long after any question, a few batches in each span go unasked, which slower acks can afford too.
+constexpr Duration rare_questions_last = 10s;
+constexpr std::size_t unasked_few = 16;
+constexpr Duration far_ack_max_for_few = 2 * far_ack_max;
+
 // Among more, nearly every draft has a record of one, and it does not pay to look.
 constexpr std::size_t likely_causes_max = 2048;
 
@@ -108,30 +114,46 @@ void Questions::on_acked(const BatchView& batch) {
   const Uptime now = acked_at_ = context_.now.steady;
   if (const std::optional<Uptime> sent_at = group_.drafts.sent_at(batch.batch().number))
     tally_.quickest_ack = std::min(tally_.quickest_ack, now - *sent_at);
-  const bool are_slow = tally_.questions >= questions_many && tally_.quickest_ack >= far_ack_min &&
-                        tally_.quickest_ack <= far_ack_max;
-  if (now >= tally_.ends_at || (are_slow && !come_slowly_)) end_tally(are_slow);
+  if (const std::size_t earned = unasked_earned(); now >= tally_.ends_at ||
+                                                   (earned > unasked_few && earned > unasked_max_))
+    end_tally(earned);
   const bool with_contents = now < causes_.content_questioned_at() + chains_last;
   remembers() ? acked_.add(batch, group_.sensors, with_contents) : acked_.clear();
 }
 
-void Questions::end_tally(bool are_slow) {
-  come_slowly_ = are_slow;
+// How many batches may go unasked in the next span.
+std::size_t Questions::unasked_earned() const {
+  static const int mode = getenv("RARE") ? atoi(getenv("RARE")) : -1;  // DBG
+  if (tally_.quickest_ack < far_ack_min) return 0;
+  if (mode >= 0) return mode == 0 || context_.now.steady >= asked_at_ + rare_questions_last ? 0 : unasked_few;  // DBG
+  if (tally_.questions >= questions_many && tally_.quickest_ack <= far_ack_max) return SIZE_MAX;
+  const bool was_asked = context_.now.steady < asked_at_ + rare_questions_last;
+  return was_asked && tally_.quickest_ack <= far_ack_max_for_few ? unasked_few : 0;
+}
+
+void Questions::end_tally(std::size_t unasked_max) {
+  unasked_max_ = unasked_max;
+  if (tally_.questions > 0) highest_rate_ = tally_.highest_rate;
   likely_causes_.clear();
-  for (std::uint32_t index = 0; are_slow && index < group_.sensors.size(); ++index) {
-    if (group_.sensors.clock(index).timing().rate <= tally_.highest_rate)
-      likely_causes_.push_back(index);
+  for (std::uint32_t index = 0; unasked_max > 0 && index < group_.sensors.size(); ++index) {
+    if (group_.sensors.clock(index).timing().rate <= highest_rate_) likely_causes_.push_back(index);
   }
   tally_ = {context_.now.steady + tally_span};
 }
 
-bool Questions::expect_one() const {
+void Questions::look_for_a_likely_cause() {
+  static const bool off = getenv("NO_UNASKED");  // DBG
+  if (off) return;  // DBG
+  if (expect_one() || tally_.unasked >= unasked_max_) return;
   const auto has_a_record = [this](std::uint32_t index) {
     return group_.sensors.hot(index).latest.batch() ==
            Link(group_.drafts.open().number(), false, 0).batch();
   };
-  return likely_causes_.size() > likely_causes_max ||
-         std::ranges::any_of(likely_causes_, has_a_record);
+  if (likely_causes_.size() <= likely_causes_max &&
+      std::ranges::none_of(likely_causes_, has_a_record))
+    return;
+  unasked_batch_ = group_.drafts.open().number();
+  ++tally_.unasked;
 }
 
 void Questions::insist() {
@@ -155,6 +177,7 @@ void Questions::follow_look_ups() {
 Uptime Questions::review() {
   insist();
   follow_look_ups();
+  look_for_a_likely_cause();
   const bool reviews_all =
       questions_.size() <= questions_few || context_.now.steady >= review_all_at_;
   if (reviews_all) review_all_at_ = context_.now.steady + rest_per_question * questions_.size();
@@ -341,6 +364,7 @@ void Questions::on_closed() {
   questions_.clear();
   places_.clear();
   acked_.clear();
+  unasked_batch_.reset();
 }
 
 }  // namespace freezeframe::gateway

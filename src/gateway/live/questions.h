@@ -41,12 +41,13 @@ class Questions {
   // Whether acked drafts are worth keeping, so that a recent cause need not be sought in the log.
   bool are_frequent() const { return context_.now.steady < asked_at_ + 1s; }
 
-  // Whether there are many, and each takes so long to come that a cause should not wait for its
-  // own.
-  bool come_slowly() const { return come_slowly_; }
+  // Whether there have been some, and each takes so long to come that a cause should not wait for
+  // its own.
+  bool come_slowly() const { return unasked_max_ > 0; }
 
-  // Whether they do, and the open draft has a record that is likely to be asked about.
-  bool expect_one() const;
+  // Whether they do, and at the last review the open draft had a record that is likely to be asked
+  // about.
+  bool expect_one() const { return unasked_batch_ == group_.drafts.open().number(); }
 
   // What the stream had not acked will be judged again, perhaps otherwise.
   void on_closed();
@@ -87,10 +88,13 @@ class Questions {
     std::size_t questions = 0;
     Duration quickest_ack = Duration::max();
     double highest_rate = 0;  // Of the sensors that were asked about.
+    std::size_t unasked = 0;  // Batches that were hurried for a likely cause.
   };
 
   bool remembers() const;
-  void end_tally(bool are_slow);
+  std::size_t unasked_earned() const;
+  void end_tally(std::size_t unasked_max);
+  void look_for_a_likely_cause();
   void insist();
   void follow_look_ups();
   void remove(std::size_t place);
@@ -116,7 +120,9 @@ class Questions {
   Uptime looked_up_at_;           // When its lines last shrank, or waited for no look-up.
   bool awaits_look_ups_ = false;  // And so reads on for nobody.
   Tally tally_;
-  bool come_slowly_ = false;
+  std::size_t unasked_max_ = 0;  // In this span.
+  std::optional<std::uint64_t> unasked_batch_;
+  double highest_rate_ = 0;  // As in the last tally that had a question.
   std::vector<std::uint32_t> likely_causes_;  // Sensors that report no more often than those.
   Uptime acked_at_ = long_ago;
   Uptime asked_at_ = long_ago;

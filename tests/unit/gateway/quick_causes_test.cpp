@@ -155,6 +155,58 @@ TEST(FrequentChains, HurryNoBatchForASensorThatReportsMoreOftenThanAnyCause) {
   EXPECT_LT(north.core().status().batches - batches, 2 * 400U);
 }
 
+// A relay trips twice a second, between two of its stream's regular batches.
+class RareChains : public testing::Test {
+ protected:
+  RareChains() {
+    rig.on_demand = true;
+    relay = rig.add_sensor(0);
+    breaker = rig.add_sensor(1);
+    north = &rig.add_gateway({relay});
+    south = &rig.add_gateway({breaker}, {.slot = "south"});
+  }
+
+  // Until all three replicas have reported the cause.
+  Duration longest_link() {
+    Duration longest{};
+    for (int chain = 0; chain < 12; ++chain, rig.run_for(500'300us)) {
+      const Instant began = rig.now();
+      const std::size_t reports = rig.carried<CauseNews>();
+      north->send({relay, ++seq, began});
+      south->send({breaker, seq, began, 0, {rig.token({relay, seq})}});
+      EXPECT_TRUE(rig.run_until([&] { return rig.carried<CauseNews>() >= reports + 3; }));
+      if (chain > 1) longest = std::max(longest, rig.now() - began);
+    }
+    return longest;
+  }
+
+  std::uint64_t batches_in_a_second_of_records() {
+    const std::uint64_t before = north->core().status().batches;
+    for (int record = 0; record < 1000; ++record, rig.run_for(1ms))
+      north->send({relay, ++seq, rig.now()});
+    return north->core().status().batches - before;
+  }
+
+  Rig rig{{.groups = 2}};
+  SensorId relay{};
+  SensorId breaker{};
+  Station* north = nullptr;
+  Station* south = nullptr;
+  std::uint64_t seq = 0;
+};
+
+TEST_F(RareChains, DoNotWaitForTheirQuestionsEither) {
+  rig.hop = 1500us;
+  EXPECT_LT(longest_link(), 2 * rig.hop + 1200us);
+}
+
+TEST_F(RareChains, HurryFewBatchesHoweverOftenTheirSensorsReport) {
+  rig.hop = 1500us;
+  const std::uint64_t usual = batches_in_a_second_of_records();
+  longest_link();
+  EXPECT_LT(batches_in_a_second_of_records(), usual + 50);
+}
+
 TEST(ReportsOfACause, CountOnlyFromTwoReplicasThatHoldOneBatchInOneTerm) {
   Rig rig({});
   const Token token = rig.token({rig.add_sensor(0), 1});

@@ -74,6 +74,16 @@ TEST_F(Collectors, OneThatFailsCostsARoundTripOnce) {
   EXPECT_EQ(cluster.requests_by_reader, 0);
 }
 
+TEST_F(Collectors, ThatKeepStallingInTurnEachCostLittleMoreThanARoundTrip) {
+  for (std::uint32_t stall = 0; stall < 30; ++stall) {
+    cluster.collector(stall % 3).paused = true;
+    EXPECT_LE(expect_right_picture(report()), 2 * timing::twin_wait_min + 400us) << stall;
+    cluster.collector(stall % 3).paused = false;
+    for (int calm = 0; calm < 4; ++calm) expect_right_picture(report());
+  }
+  EXPECT_EQ(cluster.requests_by_reader, 0);
+}
+
 TEST_F(Collectors, ATwinSendsItsCopyOnlyIfTheFirstIsLate) {
   std::size_t right = 0;
   const auto crowd_reads = [&] {

@@ -120,6 +120,33 @@ TEST_F(Stragglers, OnFarLinksAnyTwoRepliesBringTheData) {
   EXPECT_TRUE(answered);
 }
 
+TEST_F(Stragglers, AreNotEvictedWhereAnyTwoRowsDeliver) {
+  for (std::uint32_t id = 0; id < 6; ++id) cluster.node(id).any_two = true;
+  start_read();
+  const std::uint32_t source = sources().at(0);
+  hold_all_but(source);
+  cluster.run(timing::straggle_min + 2 * hops);
+  EXPECT_TRUE(answered);
+  EXPECT_EQ(members_at((source + 1) % 3), 3);
+  EXPECT_EQ(members_at((source + 2) % 3), 3);
+}
+
+TEST_F(Stragglers, ShowThatALinkIsFarThoughNoneIsEvicted) {
+  for (std::uint32_t id = 0; id < 6; ++id) cluster.node(id).any_two = true;
+  cluster.request_takes = far;
+  for (int round = 0; round < 4; ++round) {
+    start_read();
+    ASSERT_EQ(sources().size(), 1);
+    hold_all_but(sources().front());
+    cluster.run(3 * far);
+    ASSERT_TRUE(answered);
+    hold({0, 1, 2});
+    cluster.run(hops);
+  }
+  start_read();
+  EXPECT_EQ(sources().size(), 2);
+}
+
 TEST_F(Stragglers, OnNearLinksOneCopyIsEnough) {
   evict_a_few_times();
   start_read();
