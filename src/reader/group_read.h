@@ -8,8 +8,8 @@
 // If two replicas hold the instant and a member trails, those two are asked to adopt the view
 // without it (V5). Their next rows end the wait, and one of them brings the data if that is
 // missing. An asker that has their proxies does not wait for those rows (V7). If any two rows
-// deliver (D8), nobody is evicted, and one of the two is only asked for the data. Where asking again
-// takes long, two members send the data at once, so that any two replies have it.
+// deliver (D8), nobody is evicted, and one of the two is only asked for the data. Where asking
+// again takes long, two members send the data at once, so that any two replies have it.
 //
 // A group that has many live readers says so. Each of those then asks one replica alone for a final
 // answer, and goes on as below if that takes longer than usual.

@@ -220,8 +220,6 @@ void Router::on_share(NodeId from, ShareReply&& reply) {
   if (from_twin && read->twin_asked_at != never && answered_before <= read->twin_asked_at) {
     // The first had stalled, so the wait was not too short. It still grows a little, so that at
     // most one read in five comes twice, whatever the link does.
-    static const int twin = getenv("TWIN") ? atoi(getenv("TWIN")) : 1;  // DBG
-    if (twin == 1)  // DBG
     share.twin_wait = std::min(share.twin_wait, read->twin_wait + read->twin_wait / 8);
     swap_collectors(share);
   }

@@ -114,18 +114,15 @@ void Questions::on_acked(const BatchView& batch) {
   const Uptime now = acked_at_ = context_.now.steady;
   if (const std::optional<Uptime> sent_at = group_.drafts.sent_at(batch.batch().number))
     tally_.quickest_ack = std::min(tally_.quickest_ack, now - *sent_at);
-  if (const std::size_t earned = unasked_earned(); now >= tally_.ends_at ||
-                                                   (earned > unasked_few && earned > unasked_max_))
-    end_tally(earned);
+  const std::size_t earned = unasked_earned();
+  if (now >= tally_.ends_at || earned > std::max(unasked_few, unasked_max_)) end_tally(earned);
   const bool with_contents = now < causes_.content_questioned_at() + chains_last;
   remembers() ? acked_.add(batch, group_.sensors, with_contents) : acked_.clear();
 }
 
 // How many batches may go unasked in the next span.
 std::size_t Questions::unasked_earned() const {
-  static const int mode = getenv("RARE") ? atoi(getenv("RARE")) : -1;  // DBG
   if (tally_.quickest_ack < far_ack_min) return 0;
-  if (mode >= 0) return mode == 0 || context_.now.steady >= asked_at_ + rare_questions_last ? 0 : unasked_few;  // DBG
   if (tally_.questions >= questions_many && tally_.quickest_ack <= far_ack_max) return SIZE_MAX;
   const bool was_asked = context_.now.steady < asked_at_ + rare_questions_last;
   return was_asked && tally_.quickest_ack <= far_ack_max_for_few ? unasked_few : 0;
@@ -142,8 +139,6 @@ void Questions::end_tally(std::size_t unasked_max) {
 }
 
 void Questions::look_for_a_likely_cause() {
-  static const bool off = getenv("NO_UNASKED");  // DBG
-  if (off) return;  // DBG
   if (expect_one() || tally_.unasked >= unasked_max_) return;
   const auto has_a_record = [this](std::uint32_t index) {
     return group_.sensors.hot(index).latest.batch() ==

@@ -122,7 +122,7 @@ class Questions {
   Tally tally_;
   std::size_t unasked_max_ = 0;  // In this span.
   std::optional<std::uint64_t> unasked_batch_;
-  double highest_rate_ = 0;  // As in the last tally that had a question.
+  double highest_rate_ = 0;                   // As in the last tally that had a question.
   std::vector<std::uint32_t> likely_causes_;  // Sensors that report no more often than those.
   Uptime acked_at_ = long_ago;
   Uptime asked_at_ = long_ago;

@@ -184,7 +184,6 @@ SealHold Sealer::least_hold() const {
 }
 
 Pacer::State Sealer::pace(bool prompt) {
-  static const bool no_gather = getenv("NO_GATHER");  // DBG
   const Duration lateness = this->lateness();
   const Instant held_at = std::min(questions_.seal_held_at(), context_.clock) + lateness;
   const Instant stuck_at = std::max(std::min(group_.backlog.drained(), held_at), seal());
@@ -207,7 +206,7 @@ Pacer::State Sealer::pace(bool prompt) {
       std::max(context_.clock - std::max(group_.backlog.drained(), seal()), group_.drafts.waited()),
       writers_,
       stuck_behind,
-      questions_.come_slowly() && !no_gather};
+      questions_.come_slowly()};
 }
 
 Uptime Sealer::cut_if_due(bool prompt) {
