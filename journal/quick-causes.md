@@ -63,3 +63,22 @@ Runs of one setting differ as much as the settings do, so this shows no gain for
 
 A script that gave no times still sealed a whole `lateness` behind the clock, and so delayed every reader of the rising sensors beside it. It now seals at its clock, if another writer of the group has only rising sensors. Its first timed record there may then be `late`.
 Elsewhere readers wait out `lateness` anyway, so it keeps its own. A script that has written nothing yet is still waited for, since it may be about to give a time.
+
+## Rare questions
+
+[On 300 machines](where-the-time-goes.md) a chain held the last seal of most pictures. Yet no group sent causes unasked, since 400 links a second are only four for each of 100 groups. The rule had weighed a group's own questions, and what counts is the whole fleet's.
+
+So any question now earns 32 unasked batches a second, for 10 s. The bound is a count and not a guess from the sensors' rates, since a sensor need not declare one. Sources gather for at most 0.4 ms meanwhile, as before.
+
+Commit df954e72 has each half behind a switch. These are ten groups with hops of 1.5 ms and 90 chains a second, built with `-O1`: three runs of 4 s in turn, beside compilers. The rule for frequent questions was off.
+
+| | Median, ms | p99 | The gateways' cores |
+|---|---|---|---|
+| No chains, once | 6.3 | 8.3 | 1.21 |
+| Before | 9.4, 9.2, 9.8 | 16.3, 15.1, 15.8 | 1.32, 1.34, 1.42 |
+| Unasked batches alone | 9.4, 7.9, 8.9 | 15.7, 14.0, 15.9 | 1.48, 1.31, 1.53 |
+| Short gathering alone | 8.8, 9.9, 9.5 | 15.1, 15.8, 15.0 | 1.51, 1.61, 1.51 |
+| **Both, as kept** | **7.6, 8.2, 7.8** | 14.4, 15.3, 14.6 | 1.49, 1.58, 1.57 |
+
+That halves what chains add to the median, for a seventh more CPU in gateways. Nothing changes where the quickest ack takes under a millisecond.
+On 300 machines the same rule, without its bound, gave medians of 18.2 and 18.5 ms, against 22.0, 20.4 and 19.3 in the same sitting.
