@@ -17,6 +17,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [How rows travel](how-rows-travel.md) | Who finds out that an instant is final? | Whoever waits. The gateway and the reader combine the replicas' rows themselves. |
 | [Batches on demand](batches-on-demand.md) | When is a batch cut? | When a reader waits for it, and otherwise every few milliseconds. |
 | [Getting past a straggler](passing-a-straggler.md) | How does a group go on when a replica pauses? | A view evicts it, named by its peers or by whoever waits. A majority frontier is a setting. |
+| [The quickest two](the-quickest-two.md) | Should a picture wait for every member? | No longer by default. Calmer evictions gain nothing. |
 | [Side streams](side-streams.md) | How does a revision become final, if an idle stream sends nothing? | A replica tells the writer that someone waits, and it seals once. |
 | [A removed group rests](a-removed-group-rests.md) | How does a picture do without a group that still has records? | The reader keeps its part, until another group shows a move into it. |
 | [The directory](directory.md) | Who gives out ids and mends groups? | One more group, whose single writer logs outcomes and steers the rest. |
@@ -36,6 +37,8 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 
 | Entry | Question | Answer |
 |---|---|---|
+| [A pause is no death](a-pause-is-no-death.md) | Why did groups change terms with no fault? | A standby's 10 ms were within a busy host's stalls. Replicas now learn those, and the quicker gateway writes. |
+| [Dialling ahead](dialling-ahead.md) | Why were chains of causes slow on 300 machines? | Most questions were first contacts. |
 | [Tracking a clock](tracking-a-clock.md) | How is a wrong clock told from a slow path? | By a lower envelope of arrivals, and the rhythm of the sensor's own times. |
 | [Tracking clocks at full load](tracking-at-full-load.md) | Why did drifting clocks cost five cores? | Not for the estimator: records that differ fell off every quick path. |
 | [Two lanes and a spool](two-lanes-and-a-spool.md) | What keeps late records, duplicates and backlogs from holding every picture? | A door that turns them away, a lane of their own, and evidence in place of timeouts. It replaces much of the next two. |
