@@ -100,6 +100,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A cut in a move stopped the new group](a-cut-in-a-move-stopped-the-new-group.md)
 - [A cut that had lost a block was listed as restorable](a-cut-without-a-block-was-listed.md)
 - [A cycle of samples at another rate](a-cycle-at-another-rate.md)
+- [A damaged disk kept a new group from starting](damaged-disk-kept-a-new-group-from-starting.md)
 - [A damaged label lost the rest of its file, uncounted](a-damaged-label-lost-its-file.md)
 - [A damaged manifest lost a pin](a-damaged-manifest-lost-a-pin.md)
 - [A dead relay stayed good after a restart](a-dead-relay-stayed-good-after-a-restart.md)
@@ -144,6 +145,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A first record was cut with no notice in HTTP and Python](a-cut-first-record-had-no-notice.md)
 - [A forced recovery changed final pictures](a-forced-recovery-changed-final-pictures.md)
 - [A forced recovery on a newcomer lost all history](a-forced-recovery-on-a-newcomer-lost-all-history.md)
+- [A forced recovery waits for a dead peer's base (open)](a-forced-recovery-waits-for-a-dead-peers-base.md)
 - [A forked child hung on a notice](a-child-hung-on-a-notice.md)
 - [A former class stopped a sensor's present one](a-former-class-stopped-a-sensors-present-one.md)
 - [A former gateway took its tags back](a-former-gateway-took-its-tags-back.md)
@@ -193,6 +195,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A held span without its late view](a-held-span-without-its-late-view.md)
 - [A hold kept a full disk full](a-hold-kept-a-full-disk-full.md)
 - [A hold lacked what its reads need](a-hold-lacked-what-its-reads-need.md)
+- [A hold that began in a lost span could not be read](a-hold-in-a-lost-span-expired.md)
 - [A key that was `future` was saved once its rejection had expired](a-future-key-was-saved-later.md)
 - [A kill before the cluster was reached went unreported](a-kill-before-the-cluster-was-reached.md)
 - [A kill hid frames that had found no room](a-kill-hid-frames-that-found-no-room.md)
@@ -203,6 +206,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A killed script's successor waited in a sensor's former group](a-successor-waited-in-a-sensors-former-group.md)
 - [A late CFG-3 did not prevail](a-late-cfg3-did-not-prevail.md)
 - [A late record added a gap to a stable span](a-late-record-added-a-gap.md)
+- [A late reset hid the next trip from a trigger](a-late-reset-hid-the-next-trip.md)
 - [A later change of class erased a past gap](a-later-change-of-class-erased-a-gap.md)
 - [A later rename refused a past read](a-later-rename-refused-a-past-read.md)
 - [A later retirement or change of class spoiled a past read](a-later-change-spoiled-a-past-read.md)
@@ -254,6 +258,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A newcomer kept a stale replica waiting](a-newcomer-kept-a-stale-replica-waiting.md)
 - [A newcomer never got its history](a-newcomer-never-got-its-history.md)
 - [A newcomer that was fetching upset the tier](a-fetching-newcomer-upset-the-tier.md)
+- [A newcomer waited for ever for a file of the late log](newcomer-waited-for-an-expired-late-file.md)
 - [A newcomer's copy got it replaced](a-newcomers-copy-got-it-replaced.md)
 - [A newly ticked sensor was not drawn](console-new-channels.md)
 - [A node of 0.6.0 that was down could come to serve a dataset with classes](a-silent-old-node-got-a-class.md)
@@ -349,6 +354,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A restart made another gateway read its whole backlog into memory](a-restart-made-a-writer-read-its-backlog.md)
 - [A restart reordered a line](a-restart-reordered-a-line.md)
 - [A restarted group with no client stands for ten times its outage](a-start-with-no-client.md)
+- [A restarted writer retook a sensor that it had handed over](a-restarted-writer-retook-a-sensor.md)
 - [A restore dropped datasets that were not its own](a-restore-dropped-what-was-not-its-own.md)
 - [A restore from a tier stopped the triggers](a-restore-stopped-the-triggers.md)
 - [A restore from a tier went by its own clock](a-restore-went-by-its-own-clock.md)
@@ -447,6 +453,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A stalled disk and reads](a-stalled-disk-and-reads.md)
 - [A standby compared values while its writer died](a-standby-compared-while-its-writer-died.md)
 - [A standby dropped frames that repeat a time, and did not count them](a-standby-dropped-a-repeated-time.md)
+- [A standby looked on while its writer's link was starved](a-standby-watched-a-starved-writer.md)
 - [A standby never took over for a moved sensor](a-standby-overlooked-a-moved-sensor.md)
 - [A standby that had just started took over too soon](a-restarted-standby-took-over-too-soon.md)
 - [A standby that had lost a device took over at a short stall](a-deaf-standby-took-over-at-a-stall.md)
@@ -548,6 +555,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An import gave a relay a rate](an-import-gave-a-relay-a-rate.md)
 - [An import took a lost group's id](an-import-took-a-lost-groups-id.md)
 - [An import took the group id of a lost dataset](an-import-took-a-lost-datasets-id.md)
+- [An index of the late log was uploaded before its children](late-index-was-uploaded-before-its-children.md)
 - [An instant expired before it was ever stable](an-instant-expired-before-it-was-stable.md)
 - [An interrupt skipped a report](an-interrupt-skipped-a-report.md)
 - [An interrupted `close` lost its rejections](an-interrupted-close-lost-its-rejections.md)
@@ -572,6 +580,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Another writer sealed past a first record in an outage](another-writer-sealed-past-a-first-record.md)
 - [Backups and restores across releases lost data in silence](old-backups-and-restores-lost-data-in-silence.md)
 - [Between sites, a standby took over at each hiccup](a-far-standby-took-over-at-each-hiccup.md)
+- [Between sites, no standby replaced a live writer](between-sites-no-standby-replaced-a-live-writer.md)
 - [Captures mixed or lost frames](captures-mixed-or-lost-frames.md)
 - [Captures swapped two merging units](captures-swapped-two-merging-units.md)
 - [Changed bundles verified, and a large sound one did not](changed-bundles-verified.md)
@@ -711,6 +720,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [Tagging a relay froze it as good](tagging-a-relay-froze-it-as-good.md)
 - [Terms waited for a replica that could not answer](terms-waited-for-a-replica-that-could-not-answer.md)
 - [Tests that were marked `alone` were not](tests-that-were-not-alone.md)
+- [The audit waited for the expiry of an instant that a hold kept](the-audit-awaited-an-instant-that-a-hold-kept.md)
 - [The backup of 0.7.0 left out held rollups](a-backup-of-0-7-left-out-held-rollups.md)
 - [The benchmark's own faults in long and overloaded runs](the-benchmark-under-overload.md)
 - [The commands of 0.6.0 left parts out](an-older-command-left-parts-out.md)
@@ -773,6 +783,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [What an overload still does](what-an-overload-still-does.md)
 - [What fuzzing spools, HTTP, backups and host lists found](what-the-last-fuzzers-found.md)
 - [What the console left unsaid](what-the-console-left-unsaid.md)
+- [With rollups, history that nobody had stopped the retention and the backups](unfetched-history-stopped-the-retention.md)
 - [With rollups, one damaged block stopped the retention](a-damaged-block-stopped-the-retention.md)
 - [Wrong clocks deleted history](wrong-clocks-deleted-history.md)
 - [Wrong clocks sealed the future](wrong-clocks-sealed-the-future.md)
