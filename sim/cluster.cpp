@@ -303,6 +303,7 @@ void Cluster::replace(GroupId group, NodeId leaving, NodeId joining, bool at_onc
 
 void Cluster::cancel(GroupId group, NodeId joining) {
   world_.note("{} is not to join group {} after all", show(joining), raw(group));
+  cancelled_.insert(joining);
   amend(group, {.cancel_joining = joining},
         [](const Config& config) { return config.next_roster.empty(); });
 }

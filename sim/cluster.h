@@ -84,6 +84,8 @@ class Cluster {
   void cancel(GroupId group, NodeId joining);
   bool has_directory() const { return checkers_.contains(directory_group); }
   bool trusts_disks() const { return trusts_disks_; }  // S6. So none may go back to an old copy.
+  // Whether it has cancelled that node's joining since the last call.
+  bool take_cancellation(NodeId joining) { return cancelled_.erase(joining) > 0; }
   bool amending() { return !administrator().idle(); }
 
   // Each replica's status, for the report of a failure.
@@ -123,6 +125,7 @@ class Cluster {
   Process* operator_ = nullptr;
   std::map<GroupId, std::set<NodeId>> wrong_at_start_;
   std::size_t most_wrong_at_a_start_ = 0;
+  std::set<NodeId> cancelled_;
 };
 
 }  // namespace freezeframe::sim

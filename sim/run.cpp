@@ -137,10 +137,22 @@ class Run {
   // C2: with no client, a group that has ever had the time outlasts its outage ten times over.
   void demand_frontiers_unprompted() {
     const Instant now = world_.now();
+    const auto is_awaited = [now](const GroupChecker& checker) {
+      return is_live(checker) && checker.stable() >= start_of_run && checker.stable() < now;
+    };
+    // Its outage lasts until it has a term again.
+    demand("a term with no operator", [&] {
+      return std::ranges::none_of(cluster_.checkers(), [&](const auto& each) {
+        const auto answers = [&](NodeId node) { return !!cluster_.answering(node, each.first); };
+        return is_awaited(each.second) &&
+               std::ranges::none_of(each.second.latest().roster, answers);
+      });
+    });
+    const Instant back = world_.now();
     for (const auto& [group, checker] : cluster_.checkers()) {
-      if (!is_live(checker) || checker.stable() < start_of_run) continue;
+      if (!is_awaited(checker)) continue;
       REQUIRE(world_.run_until([&, &checker = checker] { return checker.stable() >= now; },
-                               patience + 10 * (now - checker.stable())),
+                               patience - (back - now) + 10 * (back - checker.stable())),
               "stuck: waited in vain for a frontier with no operator\n{}", cluster_.survey());
     }
   }
@@ -195,6 +207,12 @@ class Run {
     dead.kill();
     cluster_.replace(group, *dead.node(), newcomer, true);
     demand("three voters", [&] {
+      // A stray copy of an earlier cancellation may come later still. The operator then asks again.
+      if (!cluster_.amending() && !contains(checker.latest().roster, newcomer) &&
+          cluster_.take_cancellation(newcomer)) {
+        world_.run_for(protocol::timing::request_lifetime);
+        cluster_.replace(group, *dead.node(), newcomer, true);
+      }
       return !cluster_.amending() && std::ranges::all_of(roster, [&](NodeId node) {
         return cluster_.answering(node, group).has_value();
       });

@@ -51,7 +51,7 @@ gateway::Setup setup_of(const GatewayOptions& options, Process& process, World& 
 bool is_failing(Cluster& cluster, Process* node) {
   return !node->up() || node->paused() || !cluster.fabric().blocks_of(*node).empty() ||
          node->job_time_max > Process::usual_job_time_max || node->time_per_batch > 0ns ||
-         node->drive().refuses();
+         cluster.fabric().is_behind(*node) || node->drive().refuses();
 }
 
 }  // namespace
@@ -309,7 +309,9 @@ void Substation::before_start(std::size_t gateway, Process& process) {
   Drive& drive = process.drive();
   run.unmarked =
       !run.stopped_cleanly && drive.troubled() && !drive.open(gateway::MarkerFiles::running);
-  if (!spool_decays_ || process.starts() == 1) return;
+  if (options_.spool.empty() || process.starts() == 1) return;
+  for (const SensorId sensor : sensors_) samples_.on_spool_reopened(sensor, cluster_.world().now());
+  if (!spool_decays_) return;
   cluster_.world().note("{}'s spool is damaged", process.name());
   drive.flip_a_bit(false);
   run.spool_lagged = true;

@@ -138,6 +138,21 @@ bool Samples::must_be_saved(const Sample& sample) const {
                               : sample.outages->excuse(sample.arrival, 1h));
 }
 
+// An untimed one then goes by when it came, so that no picture shows it in place of the newer one.
+bool Samples::was_overtaken_in_a_spool(const Sample& sample, Instant stamp) const {
+  const auto reopened = spool_reopened_at_.find(sample.key.sensor);
+  if (!is_automatic(sample.key) || reopened == spool_reopened_at_.end() ||
+      reopened->second < sample.first_heard) {
+    return false;
+  }
+  return std::any_of(samples_.upper_bound(sample.key), samples_.lower_bound({sample.key.sensor, 1}),
+                     [&](const auto& later) {
+                       const Truth::Entry* entry = truth_.find(later.first);
+                       return entry != nullptr && entry->verdict == Verdict::saved &&
+                              truth_.record(*entry).stamp.instant > stamp;
+                     });
+}
+
 void Samples::check_rejected(const Record& record, Verdict reason) {
   const Key key = record.key;
   const Sample& sample = at(key);
@@ -147,9 +162,10 @@ void Samples::check_rejected(const Record& record, Verdict reason) {
   REQUIRE(may_be_logged_as(sample, reason), "{} has two verdicts: {}, then {}", show(key),
           name_of(truth_.find(key)->verdict), name_of(reason));
   if (sample.told) check_told(sample, *sample.told);
-  REQUIRE(reason != Verdict::late || sample.may_be_late, "P10: {} has no time, and is late",
-          show(key));
-  REQUIRE(reason != Verdict::late || (record.flags & flag::corrected) != 0 ||
+  REQUIRE(reason != Verdict::late || sample.may_be_late ||
+              was_overtaken_in_a_spool(sample, record.stamp.instant),
+          "P10: {} has no time, and is late", show(key));
+  REQUIRE(reason != Verdict::late || !sample.may_be_late || (record.flags & flag::corrected) != 0 ||
               record.stamp.instant == Instant(sample.time.time_since_epoch()),
           "P7: {} has the verdict late for {}, which is not its time", show(key),
           show(record.stamp.instant));

@@ -69,6 +69,9 @@ class Samples {
   // In a group that the sensor has been in, its stream has just ended, or it has none.
   void on_lapse(SensorId sensor, Instant now) { lapsed_at_[sensor] = now; }
 
+  // One of the sensor's gateways has started on the spool of an earlier run.
+  void on_spool_reopened(SensorId sensor, Instant now) { spool_reopened_at_[sensor] = now; }
+
   // The longest chain of effects, of those taken by then, that were in no log yet. Each link waits
   // for the one before to be delivered.
   int links_pending_at(Instant then) const;
@@ -78,6 +81,7 @@ class Samples {
 
  private:
   bool must_be_saved(const Sample& sample) const;
+  bool was_overtaken_in_a_spool(const Sample& sample, Instant stamp) const;
   bool came_in_time(const Token& cause, const Sample& effect) const;
   void add_earlier(const Sample& sample, std::vector<Key>& keys) const;
   bool is_in_a_cycle(const Key& effect) const;
@@ -98,6 +102,7 @@ class Samples {
   std::map<Key, Sample> samples_;
   std::vector<Key> rejected_effects_;  // Those with no cause that had expired or lapsed.
   std::map<SensorId, Instant> lapsed_at_;
+  std::map<SensorId, Instant> spool_reopened_at_;
   std::map<Key, Stamp> stamps_;  // Of saved records that are of a count.
   // The earliest time of a sensor's records that were lifted to an instant.
   std::map<std::pair<SensorId, Instant>, SensorTime> least_lifted_;

@@ -113,9 +113,18 @@ void Fabric::launch(const Packet& packet) {
       return;
     }
     arrival = last = std::max(arrival, last) + (packet.is_batch ? cost : 0ns);
+    if (packet.is_batch && cost > 0ns) {
+      Instant& until = behind_until_.try_emplace(packet.to, arrival).first->second;
+      until = std::max(until, arrival);
+    }
   }
   if (random.one_in(weather.stray_odds)) arrival += random.any_scale(1ms, 500ms);
   world_.after(arrival - world_.now(), [this, packet] { deliver(packet); });
+}
+
+bool Fabric::is_behind(const Process& process) const {
+  const auto until = behind_until_.find(&process);
+  return until != behind_until_.end() && world_.now() < until->second;
 }
 
 // A node may get what was sent to its earlier self, since a sender redials. A client never does.

@@ -53,6 +53,9 @@ class Fabric {
   std::vector<BlockId> blocks_of(const Process& process) const;  // Those that name it.
   bool blocks_what_it_sends(const Process& process) const;
 
+  // Whether it has yet to read what queued up while it was overloaded.
+  bool is_behind(const Process& process) const;
+
   // Whether something that an earlier run of the process sent has been let go since the last call.
   bool take_word_of_the_dead(const Process& process) {
     return spoke_when_dead_.erase(&process) > 0;
@@ -104,6 +107,7 @@ class Fabric {
   BlockId blocks_made_ = 0;
   std::map<std::pair<Process*, Process*>, Instant> last_arrival_;  // Looked up, never walked.
   std::set<const Process*> spoke_when_dead_;                       // Likewise.
+  std::map<const Process*, Instant> behind_until_;                 // Likewise.
   std::map<const Process*, Uplink> uplinks_;                       // Likewise.
   std::vector<Tap> taps_;
 };
