@@ -90,6 +90,8 @@ void Backfill::begin(BackfillNote note) {
   note_ = std::move(note);
   store_.left_in_tier = note_->tiered;
   through_ = end_of_time;
+  // The peer has this base's files now, and may have merged or deleted some by the end of a rest.
+  rest_until_ = long_ago;
   forget_list();
 }
 

@@ -189,6 +189,16 @@ TEST_F(StrandedNewcomer, GetsTheRestFromAPeerThatHasAll) {
   fetch_from({&first});
 }
 
+// A peer may merge the files of its base away, or let them expire, within a second.
+TEST_F(StrandedNewcomer, FetchesTheFilesOfANewBaseWithoutResting) {
+  for (int turns = 0; turns < 5000 && !newcomer->take_search(); ++turns)
+    newcomer.run_with({&empty}, 2ms);
+  newcomer->learn(traffic.config.settings, {first.node});
+  newcomer->copy_spans(first.node, {{beginning_of_time, Traffic::start}}, end_of_time, true);
+  newcomer.run_with({&first}, 500ms);
+  EXPECT_TRUE(digest(newcomer, newcomer->base() - 1ms));
+}
+
 // Its source had deleted the oldest records, which the other peer still has.
 struct NewcomerWithAShorterBase : Newcomer {
   NewcomerWithAShorterBase() {
