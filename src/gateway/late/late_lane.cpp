@@ -300,8 +300,10 @@ void LateLane::hand_to_writer(const Item& item) {
                      {offer.causes.begin(), offer.causes.end()}});
   if (is_automatic(offer.key)) return;
   const auto entry = handed_at_.insert_or_assign(offer.key, context_.now.steady).first;
-  if (entry != handed_at_.begin() && is_of_one_count(std::prev(entry)->first, offer.key))
-    handed_.back().follows = std::prev(entry)->first;
+  if (entry == handed_at_.begin()) return;
+  const Key& before = std::prev(entry)->first;
+  if (before.sensor == offer.key.sensor && is_of_one_count(before, offer.key))
+    handed_.back().follows = before;
 }
 
 // A correction follows the gateway's own clock, and so may be as wrong as that was.

@@ -30,6 +30,13 @@ TEST_P(HandedRecords, AreSavedInTheirOrder) {
   EXPECT_EQ(standby.core().status().pending, 0U);
 }
 
+TEST_P(HandedRecords, WaitForNoneOfAnotherSensor) {
+  rig.run_rounds(10, [&](std::uint64_t seq) { standby.send({meter, 1000 + seq}); });
+  standby.send({relay, 1});
+  rig.run_rounds(2000, [&](std::uint64_t seq) { standby.send({meter, 1010 + seq}); });
+  EXPECT_EQ(std::ranges::count(rig.stored().sensor, relay), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sensors, HandedRecords, testing::Bool());
 
 }  // namespace
