@@ -294,9 +294,11 @@ bool LiveLane::follows_gap(std::uint32_t index, const Key& key) const {
 }
 
 // A script may set a long `lateness` and wait for each answer, so its gaps get only its grace.
-// If its time is wild, those behind it show how old the gap is.
+// If its time is wild, those behind it show how old the gap is, unless they may be of another
+// count.
 Instant LiveLane::gap_end(std::uint32_t index, Instant base, Uptime came) const {
-  base = std::min(base, Waiting::hold_of(group_.waiting.line_of(index)));
+  const Waiting::Line* line = group_.waiting.line_of(index);
+  if (line != nullptr && line->has_one_count()) base = std::min(base, Waiting::hold_of(line));
   const Instant arrived = context_.clock_at(came);
   const Duration own = group_.sensors.lateness(index, arrived);
   const Instant late_at = std::min(base, arrived) + std::min(own, group_.stream.lateness());

@@ -52,6 +52,11 @@ class Waiting {
     }
     bool has(const Key& key) const { return ring_.has(key) || lists(key); }
 
+    // It may go on saying no until its list is empty.
+    bool has_one_count() const {
+      return listed().empty() || (in_order_ && is_of_one_count(listed().front().key, greatest_));
+    }
+
     // Null unless it has the first record.
     const Ring* leading_ring() const { return ring_is_first_ ? &ring_ : nullptr; }
 

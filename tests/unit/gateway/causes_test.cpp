@@ -255,6 +255,31 @@ TEST(Causes, OneThatIsOvertakenPassesItsEffectThoughAnotherSessionCameBetween) {
   EXPECT_EQ(gateway.count(Verdict::saved), 5U);
 }
 
+// Only its own session shows how old a gap is.
+TEST(Causes, AnOvertakenEffectIsSavedThoughAStragglerOfAnOldSessionComesFirst) {
+  Rig rig({.lateness = 100ms});
+  const SensorId other = rig.add_sensor(0);
+  const SensorId sensor = rig.add_sensor(0);
+  Station& gateway = rig.add_gateway({other, sensor});
+  rig.run_for(200ms);
+  const auto reading = [&](std::uint32_t session, std::uint64_t seq, Instant time) {
+    return Reading{.sensor = sensor, .seq = seq, .time = time, .session = session};
+  };
+  gateway.send(reading(2, 1, rig.now()));
+  rig.run_for(10ms);
+  const Instant then = rig.now();
+  const Reading cause{other, 1, then};
+  gateway.send(cause);
+  gateway.send(reading(2, 3, then - 1ms));
+  gateway.send(reading(1, 1, then - 80ms));
+  rig.run_for(50ms);
+  Reading effect = reading(2, 2, then - 2ms);
+  effect.causes = {rig.token(cause)};
+  EXPECT_EQ(name_of(gateway.write(effect).verdict), "saved");
+  rig.run_for(200ms);
+  EXPECT_EQ(gateway.count(Verdict::saved), 5U);
+}
+
 TEST(Causes, OneOfAnEarlierSessionPassesItsEffect) {
   Rig rig({.lateness = 30ms});
   const SensorId sensor = rig.add_sensor(0);
