@@ -322,7 +322,8 @@ Result<> Queries::add_late_log(const Query& query, Sources& sources) {
   if (shows_late) TRY(check_has_late_view(base, span_of(query)));
   // Of the entries from before a span, only those that its own revisions can show are kept.
   if (shows_late && picture != nullptr) {
-    const Hold& span = *std::ranges::lower_bound(base.kept, picture->at, {}, &Hold::to);
+    const Spans whole = base.kept_with_late_view();
+    const Hold& span = *std::ranges::lower_bound(whole, picture->at, {}, &Hold::to);
     if (*revision < span.from) {
       return fail(ErrorCode::expired, "revision @{} is past the retention; they start at @{}",
                   revision->time_since_epoch().count(), span.from.time_since_epoch().count());

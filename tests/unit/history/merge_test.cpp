@@ -193,6 +193,18 @@ TEST_F(Merge, TheLastCopyOfLateRecordsTakesNoRecordWithIt) {
   EXPECT_TRUE(has_late_view(rig, start + 3s));
 }
 
+// The peer had kept only those old entries that its own revisions show.
+TEST_F(Merge, NoLaterPictureHasARevisionWhoseLateRecordsAreGone) {
+  live_apart(2s, 2s);
+  for (const LateRef& late : base_of(rig).late.files) flip(rig, late.file, 0);
+  repair();
+  EXPECT_FALSE(answers(rig, PictureQuery{.at = start + 3s, .revision = event}));
+  for (Instant revision = start; revision < end; revision += period) {
+    const bool answered = answers(rig, PictureQuery{.at = start + 3s, .revision = revision});
+    EXPECT_TRUE(answered || revision < rig->horizon());
+  }
+}
+
 TEST_F(Merge, TheSoundSlicesOfALastCopyStay) {
   rig.shape.slice_records = rig.shape.slice_records_per_sensor = 1;
   live_apart(2s, 2s);
