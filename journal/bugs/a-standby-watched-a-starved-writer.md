@@ -8,6 +8,6 @@
 
 **Fix.** Replicas tell the standby how long the writer's batches take to come. It takes over if they queue on the way to every replica while the seal falls further behind. [The entry on pauses](../a-pause-is-no-death.md#the-quicker-should-write) has the figures.
 
-**Cost.** Eight bytes in each answer to a standby. If both links are too narrow, the pair changes its writer up to once in 30 s.
+**Cost.** Eight bytes in each answer to a standby. If both links are too narrow, each gateway takes the group up to once in 10 s.
 
 **Test.** `SlowPair.HandsTheGroupOverIfTheWritersLinkFallsBehind`.

@@ -586,7 +586,7 @@ void Core::on_key_message(NodeId from, GroupId group, const KeyMessage& message)
 }
 
 Uptime Core::on_turn(Now now) {
-  context_.stalls.on_woken(now.steady);
+  context_.stalls.on_woken(now.steady, context_.setup.options.takeover_after);
   for (const Held& early : std::span(context_.doubted).subspan(doubted_dated_)) {
     Offer offer = early.offer();
     offer.waited += context_.now.steady - early.arrival.earliest;

@@ -49,8 +49,6 @@ class MainStream {
   // For this stream and all later ones, as in `StreamWriter`.
   void set_past_arrivals(Instant instant);
 
-  bool has_had_a_stream() const { return last_stream_ != StreamId{}; }
-
   // Whether the open stream has any sensor; and whether another writer's holds the frontier too.
   bool has_claims() const;
   bool has_company() const;

@@ -14,8 +14,11 @@ constexpr Duration queued_from = 25ms;
 constexpr Duration queue_watched_for = 200ms;
 constexpr Duration fallen_behind_by = 50ms;
 
-// Its own link may be no wider, or it may be the nodes that are slow to read.
-constexpr Duration link_tried_every = 30s;
+// Its own link may be no wider, or it may be the nodes that are slow to read. And the other may
+// take the group back for hearing more.
+constexpr Duration link_tried_every = 10s;
+constexpr Duration stalls_tried_every = 10min;
+constexpr Duration takeover_takes_max = 2s;
 
 // It listens for this long first. A sensor is then on time unless one record in so many is late,
 // as a repeat may be.
@@ -25,13 +28,16 @@ constexpr Duration barred_for_max = 10min;
 
 }  // namespace
 
-void PacePolicy::begin(Duration own_stalls, bool has_written, Uptime now) {
-  if (has_written) wrote_until_ = now;
+void PacePolicy::begin(Duration own_stalls, Uptime now) {
   queue_.reset();
   former_stalls_.raise_to(own_stalls, now.time_since_epoch());
   told_at_ = long_ago;
   late_until_.clear();
   barred_until_ = now + listen_for;
+}
+
+void PacePolicy::end(Uptime now) {
+  if (now < asked_at_ + takeover_takes_max) tried_at_ = now;
 }
 
 void PacePolicy::on_writers_stalls(Duration stalls, Uptime now) {
@@ -58,11 +64,12 @@ bool PacePolicy::is_due_for_its_link(Uptime now) const {
   return queue_ && now < queue_->seen_at + word_lasts &&
          queue_->seen_at >= queue_->since + queue_watched_for &&
          queue_->age >= queue_->least_age + fallen_behind_by &&
-         now >= std::max(barred_until_, wrote_until_ + link_tried_every);
+         now >= std::max(barred_until_, tried_at_ + link_tried_every);
 }
 
 bool PacePolicy::is_due_for_stalls(Duration own_stalls, Uptime now) const {
-  if (now >= told_at_ + word_lasts || now < barred_until_) return false;
+  if (now >= told_at_ + word_lasts || now < std::max(barred_until_, tried_at_ + stalls_tried_every))
+    return false;
   const Duration own = std::max(own_stalls, former_stalls_.at(now.time_since_epoch()));
   return writers_stalls_ >= std::max(stalls_told_from, times_steadier * own);
 }

@@ -1,8 +1,9 @@
 // Decides when a standby should replace a writer whose machine keeps stalling, or whose link cannot
 // carry its batches.
 //
-// It must do far better itself, and did so too when it last wrote, so that the two do not take
-// turns. And its own records must come in time. See journal/a-pause-is-no-death.md.
+// It tries that seldom, since it may do no better. For stalls it must be far steadier, and have
+// been so when it last wrote. And its own records must come in time. See
+// journal/a-pause-is-no-death.md.
 #pragma once
 
 #include <map>
@@ -19,7 +20,7 @@ class PacePolicy {
   static constexpr Duration stalls_told_from = 40ms;
 
   // This gateway has begun to stand by. Stalls are as in `Stalls::per_second`.
-  void begin(Duration own_stalls, bool has_written, Uptime now);
+  void begin(Duration own_stalls, Uptime now);
   void on_writers_stalls(Duration stalls, Uptime now);
 
   // By one replica: how much longer the writer's last batch took to reach it than this gateway's
@@ -32,6 +33,10 @@ class PacePolicy {
   bool is_due_for_stalls(Duration own_stalls, Uptime now) const;
   bool is_due_for_its_link(Uptime now) const;
 
+  // It asks for the group for one of those reasons; and it has taken over, for whatever reason.
+  void on_asked(Uptime now) { asked_at_ = now; }
+  void end(Uptime now);
+
  private:
   // While every replica shows a long delay.
   struct Queue {
@@ -42,7 +47,8 @@ class PacePolicy {
   };
 
   std::optional<Queue> queue_;
-  Uptime wrote_until_ = long_ago;
+  Uptime asked_at_ = long_ago;
+  Uptime tried_at_ = long_ago;
   Fading former_stalls_{30s};
   Duration writers_stalls_{};
   Uptime told_at_ = long_ago;

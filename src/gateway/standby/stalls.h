@@ -8,8 +8,8 @@ namespace freezeframe::gateway {
 
 class Stalls {
  public:
-  // At the start and at the end of each turn.
-  void on_woken(Uptime now) {
+  // At the start and at the end of each turn. Shorter stalls are no reason for a takeover.
+  void on_woken(Uptime now, Duration noticed_from) {
     if (now > due_ && now - due_ > noticed_from)
       lost_.add(std::min(now - due_, counted_max), now.time_since_epoch());
   }
@@ -19,7 +19,6 @@ class Stalls {
   Duration per_second(Uptime now) const { return lost_.at(now.time_since_epoch()) / 2; }
 
  private:
-  static constexpr Duration noticed_from = 3ms;
   static constexpr Duration counted_max = 25ms;  // One long pause makes no slow machine.
 
   Uptime due_ = never;

@@ -39,8 +39,7 @@ bool Standby::begin() {
   hearing_since_ = hearing_since();
   late_after_ = group_.stream.lateness();
   if (std::exchange(stood_by_, true)) return false;
-  pace_.begin(context_.stalls.per_second(context_.now.steady), group_.stream.has_had_a_stream(),
-              context_.now.steady);
+  pace_.begin(context_.stalls.per_second(context_.now.steady), context_.now.steady);
   return true;
 }
 
@@ -135,11 +134,14 @@ void Standby::note_writers_delay(const Frontier& answer) {
 // With a backlog on either side, a takeover would cost more than stalls do.
 void Standby::review_pace() {
   const Uptime now = context_.now.steady;
-  const bool is_steadier = pace_.is_due_for_stalls(context_.stalls.per_second(now), now) &&
-                           behind() < relieves_when_behind_max;
+  const bool stalls = pace_.is_due_for_stalls(context_.stalls.per_second(now), now);
+  if (!stalls) hearing_.stop();
+  const bool is_steadier =
+      stalls && hearing_.is_whole(group_.sensors, now) && behind() < relieves_when_behind_max;
   if ((is_steadier || pace_.is_due_for_its_link(now)) && !may_lack_records() && !draining_ &&
       std::ranges::includes(own_sensors(), writers_sensors())) {
     RARE_PATH("gateway: a quicker standby asks for the group");
+    pace_.on_asked(now);
     relieve_until_ = now + overlooked_for;
   }
 }
@@ -189,6 +191,8 @@ void Standby::end() {
   RARE_PATH("gateway: a standby took over");
   took_over_at_ = context_.now.steady;
   takeover_.end(took_over_at_);
+  pace_.end(took_over_at_);
+  hearing_.stop();
   group_.backlog.mark_overheard();
   take_back_tracked();
 }

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "gateway/late/late_lane.h"
+#include "gateway/standby/hearing.h"
 #include "gateway/standby/pace_policy.h"
 #include "gateway/standby/takeover_policy.h"
 
@@ -29,6 +30,7 @@ class Standby {
 
   // For each record that is kept. It is on the hot path.
   void on_record(std::uint32_t index, Duration age) {
+    hearing_.on_record(index);
     if (age > late_after_) [[unlikely]]
       on_late_record(index);
   }
@@ -75,6 +77,7 @@ class Standby {
   Uptime overlooked_at_ = long_ago;                 // When a record of one was last passed.
   TakeoverPolicy takeover_;
   PacePolicy pace_;
+  Hearing hearing_;
   Duration late_after_ = Duration::max();  // The lateness, while it stands by.
   Uptime listened_at_ = long_ago;
   Uptime relieve_until_ = long_ago;

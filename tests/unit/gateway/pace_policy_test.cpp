@@ -7,7 +7,7 @@ namespace {
 
 class StallingWriter : public testing::Test {
  protected:
-  StallingWriter() { policy.begin({}, false, start); }
+  StallingWriter() { policy.begin({}, start); }
 
   bool is_due_after(Duration time, Duration own_stalls = {}) {
     policy.on_writers_stalls(200ms, start + time);
@@ -27,9 +27,17 @@ TEST_F(StallingWriter, IsReplacedByAFarSteadierStandbyThatHasListened) {
 }
 
 TEST_F(StallingWriter, IsReplacedOnlyLaterByOneThatStalledAsAWriter) {
-  policy.begin(200ms, true, start);
+  policy.begin(200ms, start);
   EXPECT_FALSE(is_due_after(55s));
   EXPECT_TRUE(is_due_after(65s));
+}
+
+TEST_F(StallingWriter, ThatHasTakenTheGroupBackKeepsItForLong) {
+  policy.on_asked(start);
+  policy.end(start);
+  policy.begin({}, start + 3s);
+  EXPECT_FALSE(is_due_after(9min));
+  EXPECT_TRUE(is_due_after(10min));
 }
 
 TEST_F(StallingWriter, IsReplacedDespiteALateRepeatButNotManyLateRecords) {
@@ -50,9 +58,11 @@ TEST_F(StallingWriter, StaysForLongAfterALateRecordOfASensorWithNoRate) {
 class QueuedWriter : public testing::Test {
  protected:
   // Answers come every 20 ms for a second, in which the seal's age changes by so much.
-  bool is_due_after(bool has_written, Duration growth, int quick_one_in = 0) {
+  bool is_due_after(bool has_tried, Duration growth, int quick_one_in = 0) {
     Uptime now{1h};
-    policy.begin({}, has_written, now);
+    if (has_tried) policy.on_asked(now);
+    policy.end(now);
+    policy.begin({}, now);
     for (int answer = 1; answer <= 50; ++answer) {
       const bool is_quick = quick_one_in != 0 && answer % quick_one_in == 1;
       policy.on_writers_delay(is_quick ? 1ms : 60ms, 1s + growth * answer / 50, now += 20ms);

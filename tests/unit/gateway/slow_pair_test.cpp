@@ -27,7 +27,7 @@ class SlowPair : public testing::Test {
       for (const Stutter& each : stutters)
         each.seat->paused = (static_cast<int>(sent) + each.offset) % each.period < each.stop;
       writer.send({sensor, sent, rig.now()});
-      if (sent > standby_trails)
+      if (sent > standby_trails && sent % standby_misses_one_in != 0)
         standby.send({sensor, sent - standby_trails, rig.now() - standby_trails * 1ms});
     });
     for (const Stutter& each : stutters) each.seat->paused = false;
@@ -46,6 +46,12 @@ class SlowPair : public testing::Test {
     run(2000, {{&writer.seat, 15}, {&standby.seat, 15, 47, 20}});
   }
 
+  // The first stalls are too short for a takeover, and teach the replicas to wait out the rest.
+  void stall(Station& station, int milliseconds) {
+    run(100, {{&station.seat, 8}});
+    run(milliseconds, {{&station.seat, 15}});
+  }
+
   void expect_all_saved() {
     run(200);
     rig.run_for(100ms);
@@ -60,6 +66,7 @@ class SlowPair : public testing::Test {
   Station& standby = rig.add_gateway({sensor}, pair);
   std::uint64_t sent = 0;
   std::uint64_t standby_trails = 0;  // In milliseconds.
+  std::uint64_t standby_misses_one_in = UINT64_MAX;
 };
 
 TEST_F(SlowPair, BeginsNoTermForStallsThatBothHave) {
@@ -113,11 +120,11 @@ TEST_F(SlowPair, StillTakesOverFromASilentWriterAfterStalls) {
 
 TEST_F(SlowPair, HandsTheGroupOnceToTheSteadierGateway) {
   const std::uint64_t before = term();
-  run(1500, {{&writer.seat, 8}});
+  stall(writer, 2000);
   EXPECT_TRUE(writes(standby));
 
   // Nor does the first get it back for being steady lately, since it may stall whenever it writes.
-  run(4000, {{&standby.seat, 8}});
+  stall(standby, 4000);
   EXPECT_TRUE(writes(standby));
   EXPECT_EQ(term(), before + 1);
   expect_all_saved();
@@ -141,15 +148,22 @@ TEST_F(SlowPair, HandsNothingOverIfItIsTheNodesThatFallBehind) {
   EXPECT_TRUE(writes(writer));
 }
 
-TEST_F(SlowPair, HandsNothingOverForOneStall) {
-  run(47, {{&writer.seat, 8}});
-  run(1000);
+TEST_F(SlowPair, HandsNothingOverForOneStallOrForShortOnes) {
+  stall(writer, 47);
+  run(3000, {{&writer.seat, 8}});
   EXPECT_TRUE(writes(writer));
+}
+
+TEST_F(SlowPair, HandsNothingToAStandbyThatMissesRecords) {
+  standby_misses_one_in = 20;
+  stall(writer, 3000);
+  EXPECT_TRUE(writes(writer));
+  expect_all_saved();
 }
 
 TEST_F(SlowPair, HandsNothingToAStandbyWhoseRecordsComeLate) {
   standby_trails = 5;
-  run(3000, {{&writer.seat, 8}});
+  stall(writer, 3000);
   EXPECT_TRUE(writes(writer));
   expect_all_saved();
 }
