@@ -32,7 +32,7 @@ The wait is six times the excess of such a silence over 5 ms, up to 125 ms, and 
 
 With a learnt wait, a writer that stutters would keep its group for ever. So each gateway measures how late it wakes, which neither its own work nor a slow group can change, and a writer that loses over 4% of its time tells its standby. The standby takes over if it loses a quarter as much, hears every sensor, and gets its records in time. It remembers how it did as a writer, so that two which stall only while they write do not take turns.
 
-**The first version made records late.** It went by stalls of 3 ms, and checked only that the standby's records came in time. An independent test gave a standby one frame in five less, or a lost slow device, or a narrow uplink, beside a writer that stalled for 6 ms. Each took over, and did harm that the old rule had not. Now only stalls count for which the old rule would have taken over too. The standby first counts each sensor's records for a second, and tries once in ten minutes. The figures below are of the first version.
+**The first version made records late.** It went by stalls of 3 ms, and checked only that the standby's records came in time. An independent test gave a standby one frame in five less, or a lost slow device, or a narrow uplink, beside a writer that stalled for 6 ms. Each took over, and did harm that the old rule had not. Now only stalls count for which the old rule would have taken over too. The standby first counts each sensor's records for a second, and tries once in ten minutes. A real pair still hands over for stalls of 15 ms, and not to the standby that misses frames. The figures below are of the first version.
 
 **We first made a narrow link worse.** On 300 machines one writer's tunnel was starved, and its batches came 1.9 s late while its sound standby looked on. The old rule had mostly got out of that by accident, since the gaps between queued batches set off a takeover, and the new one learnt those gaps as usual. So a replica now tells the standby how long the writer's batches take to come. With one writer's link at 0.7 of its need, on four groups:
 

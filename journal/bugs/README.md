@@ -185,6 +185,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A guest saw a device's address in an archive](a-guest-saw-an-address-in-an-archive.md)
 - [A guest was told that it had no sensor while the directory was down](a-guest-had-no-sensors-while-the-directory-was-down.md)
 - [A guest was told too much, and too little](a-guest-was-told-too-much.md)
+- [A handed record waited for a record of another sensor](handed-record-waited-for-another-sensor.md)
 - [A heading decided, unseen, whether a mean was circular](a-heading-decided-what-was-an-angle.md)
 - [A heading that mentioned UTC overruled the given zone](a-heading-that-mentioned-utc-overruled-the-zone.md)
 - [A heading with two zones was read as UTC](a-heading-with-two-zones-was-utc.md)
@@ -257,6 +258,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A newcomer had a saved cause's effect rejected](a-newcomer-had-a-saved-causes-effect-rejected.md)
 - [A newcomer kept a stale replica waiting](a-newcomer-kept-a-stale-replica-waiting.md)
 - [A newcomer never got its history](a-newcomer-never-got-its-history.md)
+- [A newcomer rested while the files of its new base expired](newcomer-rested-while-its-files-expired.md)
 - [A newcomer that was fetching upset the tier](a-fetching-newcomer-upset-the-tier.md)
 - [A newcomer waited for ever for a file of the late log](newcomer-waited-for-an-expired-late-file.md)
 - [A newcomer's copy got it replaced](a-newcomers-copy-got-it-replaced.md)
@@ -281,6 +283,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A phasor followed the clock's correction](a-phasor-followed-the-correction.md)
 - [A picture larger than a message](a-picture-larger-than-a-message.md)
 - [A picture of over four million sensors aborted its replicas](a-picture-of-over-four-million-sensors-aborted-its-replicas.md)
+- [A picture was given at a revision whose late records were gone](picture-at-a-revision-whose-late-records-were-gone.md)
 - [A pin had two owners](a-pin-had-two-owners.md)
 - [A PMU that changed its concentrator was dropped](a-pmu-that-changed-its-concentrator-was-dropped.md)
 - [A PMU that had gone back to a sensor could not be retired](a-pmu-that-went-back-could-not-be-retired.md)
@@ -461,6 +464,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A standby waited for a dead elder, though there was no stream to take over](a-standby-waited-for-a-dead-elder.md)
 - [A standby with a wrong clock logged what its writer then saved](a-standby-with-a-wrong-clock-logged-early.md)
 - [A starved pair stored records and told nobody](a-starved-pair-gave-no-verdicts.md)
+- [A steadier standby took over, though it heard less](a-steadier-standby-heard-less.md)
 - [A step back hid in the delay that it had swollen](a-step-back-hid-in-its-own-spread.md)
 - [A step back of the machines stalled pictures](a-step-back-of-the-machines-stalled-pictures.md)
 - [A step forward of the wall clock made waiting frames `future`](a-step-forward-made-waiting-frames-future.md)
@@ -471,6 +475,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [A stop lowered the lateness to nothing](a-stop-lowered-the-lateness.md)
 - [A stop on a full disk passed for clean](a-stop-on-a-full-disk-seemed-clean.md)
 - [A stopped gateway left no gap for its relays](a-stopped-gateway-left-no-gap.md)
+- [A straggler of another count ended the wait for a gap](straggler-ended-the-wait-for-a-gap.md)
 - [A stranded spool could not be read](a-stranded-spool-could-not-be-read.md)
 - [A stream of events and one read select differently after a rename](a-stream-and-one-read-select-differently.md)
 - [A stream's new name was ignored](a-streams-new-name-was-ignored.md)
@@ -743,6 +748,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [The records that a pushed-back caller had kept were late](a-pushed-back-callers-records-were-late.md)
 - [The scrubber checked the kernel's cache, and lost its place](the-scrubber-checked-the-cache.md)
 - [The scrubber skipped what was beneath a damaged index](the-scrubber-skipped-what-was-beneath-a-damaged-index.md)
+- [The simulator blamed the product for four things that it did right](simulator-blamed-the-product-four-times.md)
 - [The span of `extent` was expired](the-span-of-extent-was-expired.md)
 - [The span of a kill began too late](the-lost-span-began-too-late.md)
 - [The spools of callers lacked the rules of the gateway's](callers-spools-lacked-the-gateways-rules.md)
