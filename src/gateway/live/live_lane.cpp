@@ -255,6 +255,11 @@ Wait LiveLane::judge(std::uint32_t index, const Offer& offer, Instant base, cons
     if (causes.state == CauseState::failed) {
       reject(index, offer, base, Verdict::cause_rejected);
     } else {
+      if (is_untimed(offer.flags) && !context_.dates_untimed()) {
+        // It may have waited. It must not pass for newer than a timed record that came after it.
+        const Instant behind = Waiting::hold_of(group_.waiting.line_of(index));
+        base = std::min(context_.clock, std::max(context_.clock_at(arrival.latest), behind - 1ns));
+      }
       stamp(index, offer, base, causes.least, overtaken || !is_untimed(offer.flags));
     }
     effect_judged_ = effect_judged_ || !offer.causes.empty();
@@ -319,9 +324,8 @@ void LiveLane::stamp(std::uint32_t index, Offer offer, Instant base, Stamp least
   const Instant seal = group_.drafts.seal();
   Instant own = base;
   if (is_untimed(offer.flags)) {
-    const Instant time = context_.dates_untimed() ? base : context_.clock;
-    offer.time = SensorTime{time.time_since_epoch()};
-    base = std::max({time, seal + 1ns, sensors[index].arrived_after + 1ns});
+    offer.time = SensorTime{base.time_since_epoch()};
+    base = std::max({base, seal + 1ns, sensors[index].arrived_after + 1ns});
     if (!context_.dates_untimed()) own = base;
   } else {
     sensors.check_rising(index, offer.key, base);

@@ -280,6 +280,38 @@ TEST(Causes, AnOvertakenEffectIsSavedThoughAStragglerOfAnOldSessionComesFirst) {
   EXPECT_EQ(gateway.count(Verdict::saved), 5U);
 }
 
+// The parameter is how long after the effect its cause is timed.
+class AnUntimedEffectThatWaits : public testing::TestWithParam<int> {};
+
+TEST_P(AnUntimedEffectThatWaits, HidesNoNewerRecordOfItsSensor) {
+  Rig rig({.groups = 2, .lateness = 150ms});
+  const SensorId slow = rig.add_sensor(0);
+  const SensorId sensor = rig.add_sensor(1);
+  Station& other = rig.add_gateway({slow});
+  Station& gateway = rig.add_gateway({sensor}, {.slot = "south"});
+  const auto send = [&](Reading reading) {
+    reading.session = 0;
+    reading.seq = rig.now().time_since_epoch().count();  // As an automatic key has.
+    const std::uint64_t ticket = gateway.send(std::move(reading));
+    rig.run_for(10ms);
+    return ticket;
+  };
+  gateway.answer(send({.sensor = sensor, .time = rig.now()}));
+  const Reading cause{slow, 1, rig.now() + 1ms * GetParam()};
+  const std::array tickets{send({.sensor = sensor, .causes = {rig.token({slow, 1})}}),
+                           send({.sensor = sensor}), send({.sensor = sensor, .time = rig.now()})};
+  rig.run_for(50ms);
+  other.send(cause);
+  Stamp last{*cause.time};
+  for (const std::uint64_t ticket : tickets) {
+    const Answer answer = gateway.answer(ticket);
+    ASSERT_EQ(name_of(answer.verdict), "saved");
+    EXPECT_GT(answer.stamp, std::exchange(last, answer.stamp));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Causes, AnUntimedEffectThatWaits, testing::Values(0, 60));
+
 TEST(Causes, OneOfAnEarlierSessionPassesItsEffect) {
   Rig rig({.lateness = 30ms});
   const SensorId sensor = rig.add_sensor(0);
