@@ -578,6 +578,7 @@ One entry for each: how it showed, its cause, the fix, the test, and what failed
 - [An overtaken effect was out of order after a backlog](a-backlog-did-not-wait-for-a-gap.md)
 - [An unfit file stopped a running process](an-unfit-file-stopped-a-process.md)
 - [An unmatched channel emptied a feed](an-unmatched-channel-emptied-a-feed.md)
+- [An untimed effect that waited hid its sensor's newer record](waiting-untimed-effect-hid-a-newer-record.md)
 - [An untimed record can be `unknown` among over 48 overlapping sessions](overlapping-sessions.md)
 - [An untimed record under a hold was `unknown`, and lost](an-untimed-record-under-a-hold.md)
 - [An unused factor zeroed every value](an-unused-factor-zeroed-every-value.md)
