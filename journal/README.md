@@ -130,7 +130,7 @@ To start, read [how rows travel](how-rows-travel.md), [getting past a straggler]
 | [A thousand pictures a second](many-pictures.md) | How does a busy reader send fewer messages? | It allows some slack, so that one batch serves several instants, and subscribes to the rows. |
 | [Collectors](collectors.md) | How does a reader avoid hearing 300 machines? | Twin collectors gather each share once. One copy of each part was enough. |
 | [Racing the twins](racing-the-twins.md) | Should both of a share's collectors send it? | No. The twin is asked sooner where its copies have been needed. |
-| [Where the time goes](where-the-time-goes.md) | What holds a picture on 300 machines? | Chains of causes, and the slowest hosts. |
+| [Where the time goes](where-the-time-goes.md) | What holds a picture on 300 machines? | It was new terms, and then chains of causes. Now it is the link into the reader. |
 | [A slow link to the reader](a-slow-link-to-the-reader.md) | Why did a reader fall behind on a link that the floor fitted? | It fetched late shares again. Now one read tries the other way first, and parts are compressed. |
 | [The sequence of events](sequence-of-events.md) | Who works out an event? | The reader, from a range that the nodes thin by their indexes, and by bounds for what has none yet. |
 | [Finding gaps](finding-gaps.md) | How does an answer say cheaply what it lacks? | Indexes keep each sensor's longest step, and nodes answer with stretches. |

@@ -253,6 +253,18 @@ Its `lateness` is 2, and the floor waits out none. **No read was refused, no ans
 
 **The goals of 10 ms and of 1.5 times the floor are missed.** So is that of 1,200 messages a second at a node, which handled 2,090 on 30 machines. There the largest stage is the wait for causes.
 
+An early build of 0.11.0 ran the same scenario for 10 s a run, on hosts that were as busy.
+
+| | Nodes | Median | p99 | Nodes that lost over an eighth of a core to their host |
+|---|---|---|---|---|
+| **The fleet,** 40 M records/s | 300 | 136, 202 | **382, 570** | 168, 197 |
+| The same, with a replica killed each second | 300 | 115 | 814 | 161 |
+| The floor | 300 | 28, 32 | 59, 100 | 156, 190 |
+| A tenth of the fleet, with all its chains of causes | 30 | 16.8, 10.9, 14.9 | 95, 31, 80 | 17, 11, 17 |
+| The floor | 30 | 7.5, 5.9, 6.1 | 23, 25, 10 | 12, 12, 12 |
+
+**The goals of 10 ms and of 1.5 times the floor are missed.** Less the `lateness`, the median on 30 machines is 1.5 to 2.1 times the floor's. A node handles about 2,000 messages a second, where the goal is 1,200.
+
 The figures for sensors in lock step are of builds from before 57e0f0eb. They ran `scenarios/many-machines.toml`, through [`benchmarks/many_machines.py`](../docs/benchmarks.md#on-several-machines): 40 M records/s, 1.5 GB/s and 100 pictures/s, with rewriting. There were 300 nodes with synced
 disks, 50 gateways with standbys, 10 collectors and a reader, each on a virtual machine of two to six cores, with tunnelled links and round trips of 1 to 2 ms at best.
 **Their hosts were overcommitted:** about half of the machines were each losing over an eighth of a core, and some gateways up to two whole ones. Speeds vary between runs, and processors by up to a factor of two.

@@ -181,4 +181,4 @@ On one machine with its files in memory the turns changed nothing that three run
 Half of the nodes were losing over an eighth of a core, and each run went by how much its worst gateway lost. In the first round that was 2.7 of its four cores for the last two rows, against 0.9 for 0.10.0. So **the gain of the changes is not shown above the noise,** apart from a fifth less CPU on each node's machine. Inline syncs had the better tail in each pair. We still left the threshold at 2 ms: the gain is only on starved hosts, and on a disk that is truly slow every read of history would wait behind a sync, which we did not time.
 
 **On 300 machines** each picture used to meet some group whose three replicas were all saving a block. Do the turns bring the median nearer the floor's there, and does the fleet still run with nothing refused, also with a replica killed each second? Only that size has so many groups.
-They did not: [the runs](../docs/performance.md#on-separate-machines) had medians of 115 to 202 ms against the floor's 28 and 32, with gateways that lost up to 2.3 of their four cores. Nothing was refused. One more sitting on 30 machines asks for the release's own figures, in three rounds beside the floor.
+They did not: [the runs](figures-of-earlier-releases.md#on-300-machines) had medians of 115 to 202 ms against the floor's 28 and 32, with gateways that lost up to 2.3 of their four cores. Nothing was refused. One more sitting on 30 machines asks for the release's own figures, in three rounds beside the floor.
